@@ -3,6 +3,7 @@ package replicationsim
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type Node struct {
 	// backlog holds the input that arrived before resumeTime.
 	resumeTime time.Duration
 	backlog    []func()
+	// markedRecords is the disk that the marker in the host's memory describes while no process runs, or nil.
+	markedRecords []raftlog.Record
 	// detachmentCount invalidates the timers from before a Detach.
 	detachmentCount int
 }
@@ -49,7 +52,11 @@ func (n *Node) Start() {
 	var err error
 	n.Image, err = raftlog.Load(n.Records)
 	n.checkError(err)
-	n.Core, err = core.New(core.Config{Options: options, ID: n.ID, Seed: c.Random.Uint64(), Disk: n.Image})
+	isDiskCurrent := n.markedRecords != nil && reflect.DeepEqual(n.markedRecords, n.Records)
+	n.markedRecords = nil
+	n.Core, err = core.New(core.Config{
+		Options: options, ID: n.ID, Seed: c.Random.Uint64(), Disk: n.Image, IsDiskCurrent: isDiskCurrent,
+	})
 	n.checkError(err)
 	n.Schedule(c.DrawDuration(core.TickInterval), n.tick)
 }
@@ -71,11 +78,16 @@ func (n *Node) Crash() {
 		n.applyPendingWrite()
 	}
 	n.Core, n.Image, n.pendingWrite, n.backlog, n.resumeTime = nil, nil, nil, nil, 0
+	n.markedRecords = nil
 }
 
-// Kill is a Crash after which the kernel closes the node's connections.
+// Kill is a Crash of only the process: the host's memory keeps its marker, and the kernel closes the node's connections.
 func (n *Node) Kill() {
+	marked, wasRunning := n.markedRecords, n.Core != nil
 	n.Crash()
+	if n.markedRecords = marked; wasRunning {
+		n.markedRecords = slices.Clone(n.Records)
+	}
 	n.CloseConnections()
 }
 

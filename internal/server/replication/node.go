@@ -110,6 +110,8 @@ func Open(config Config) (*Node, error) {
 		Seed:      rand.Uint64(),
 		Disk:      disk,
 		OnAddress: config.Mesh.SetAddress,
+
+		IsDiskCurrent: config.UsesHostMarker && openHostMarker(store, config),
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -118,6 +120,18 @@ func Open(config Config) (*Node, error) {
 	n.publishStatus()
 	go n.monitorDiskSpace(config.FS, config.Directory)
 	return n, nil
+}
+
+// openHostMarker returns [core.Config.IsDiskCurrent].
+func openHostMarker(store *logstore.Store, config Config) (isDiskCurrent bool) {
+	directory, err := logstore.CreateMarkerDirectory()
+	if err == nil {
+		isDiskCurrent, err = store.OpenMarker(directory, config.Directory)
+	}
+	if err != nil {
+		config.Logger.Info("no marker in the host's memory, so a restart of the process counts as a reboot", "error", err)
+	}
+	return isDiskCurrent
 }
 
 // trackLeaders wraps the callbacks, so that Leader is current inside them.

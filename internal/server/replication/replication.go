@@ -45,4 +45,6 @@ type Config struct {
 	Directory string
 	// FS defaults to the host's file system.
 	FS vfs.FS
+	// UsesHostMarker keeps a marker in the host's memory, for [core.Config.IsDiskCurrent].
+	UsesHostMarker bool
 }

@@ -158,6 +158,7 @@ func (n *Node) openComponents() (err error) {
 	options.OnFormat = n.handleFormat
 	n.replication, err = replication.Open(replication.Config{
 		Mesh: n.mesh, Directory: config.Directory, FS: config.FS, Options: options,
+		UsesHostMarker: config.FS == nil && len(config.Members) > 1,
 	})
 	if err != nil {
 		return errors.Join(err, n.mesh.Close())

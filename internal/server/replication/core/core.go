@@ -27,6 +27,8 @@ type Config struct {
 	Seed uint64
 	// Disk is the node's durable state.
 	Disk *raftlog.Disk
+	// IsDiskCurrent is true if Disk is known to have every write of the process that last used this data directory.
+	IsDiskCurrent bool
 	// OnAddress, if set, receives the mesh address of each node, repeatedly.
 	OnAddress func(id NodeID, address string)
 }

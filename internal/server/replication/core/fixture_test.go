@@ -66,9 +66,12 @@ func (f *fixture) configureNode(node *replicationsim.Node, options *core.Options
 	}
 	options.SnapshotBytes = 2048
 	options.NewStateMachine = func(shard core.ShardID) core.StateMachine {
-		lastIndex := node.Image.GetLog(uint32(shard)).GetLastPosition().GetIndex()
-		f.checkInvariant(lastIndex >= commitsAtStart[shard], "a replica started without an earlier commit", node, shard)
-		machine := &digestMachine{fixture: f, node: node, shard: shard}
+		log, previous := node.Image.GetLog(uint32(shard)), f.machines[replicaKey{node.ID, shard}]
+		// A replica that resumes the node's latest generation may lag, as a paused one does.
+		isResumed := previous != nil && previous.generation == log.GetStartedGeneration()
+		f.checkInvariant(isResumed || log.GetLastPosition().GetIndex() >= commitsAtStart[shard],
+			"a replica started without an earlier commit", node, shard)
+		machine := &digestMachine{fixture: f, node: node, shard: shard, generation: log.GetStartedGeneration()}
 		f.machines[replicaKey{node.ID, shard}] = machine
 		return machine
 	}
@@ -263,6 +266,8 @@ type digestMachine struct {
 	node    *replicationsim.Node
 	shard   core.ShardID
 	state   struct{ Count, Digest uint32 }
+	// generation is that of the replica.
+	generation uint64
 }
 
 func (m *digestMachine) Apply(command []byte) any {

@@ -72,6 +72,7 @@ func (g *group) stopSupersededReplica() {
 	}
 	g.endLeadership(ErrNotLeader, ErrLeadershipLost)
 	g.replica, g.restart = nil, nil
+	g.log.SetStartedGeneration(0)
 }
 
 // voidResponses ends a candidacy or leadership that may have counted a response of an earlier generation of node.

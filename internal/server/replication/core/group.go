@@ -38,6 +38,10 @@ type group struct {
 
 func newGroup(c *Core, index uint32) *group {
 	g := &group{core: c, index: index, logger: c.config.Logger.With("group", index), log: c.config.Disk.GetLog(index)}
+	// The first write makes this disk the current one, so it must also end the right to resume from it.
+	if !c.config.IsDiskCurrent && g.log.GetStartedGeneration() != 0 {
+		g.log.SetStartedGeneration(0)
+	}
 	g.committedReplicas = g.log.GetTombstone()
 	if g.log.GetCommitIndex() > genesisIndex {
 		g.advanceCommittedReplicas(g.log.FindLastReplicas(g.log.GetCommitIndex()))

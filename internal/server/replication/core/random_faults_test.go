@@ -48,13 +48,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 	}()
 	nodeCounts := []int{3, 5, 4, 5, 7, 3}
 	f := newFixture(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2)
-	injector := &faultInjector{
-		fixture: f,
-		active:  slices.Clone(f.Nodes),
-		damaged: slices.Clone(f.Nodes),
-		backups: map[core.NodeID][][]raftlog.Record{},
-	}
-	f.adjustOptions = injector.addCurrentMember
+	injector := newFaultInjector(f)
 	f.startWorkload(15 * time.Millisecond)
 	maxGap := 100*time.Millisecond + f.DrawDuration(time.Second)
 	changesMembersConstantly := f.Random.IntN(3) == 0
@@ -65,10 +59,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 			injector.beginMembershipChange(injector.drawNode())
 		}
 	}
-	injector.healAll()
-	f.waitUntil("the membership change", func() bool { return !injector.isChangingMembership })
-	f.waitUntil("balance", f.IsBalanced)
-	f.commitToAllShards()
+	injector.requireConvergence()
 	return f.TraceDigest()
 }
 
@@ -83,6 +74,24 @@ type faultInjector struct {
 	isChangingMembership bool
 	// leaving is the node of the latest removal, or nil.
 	leaving *replicationsim.Node
+}
+
+func newFaultInjector(f *fixture) *faultInjector {
+	injector := &faultInjector{
+		fixture: f,
+		active:  slices.Clone(f.Nodes),
+		damaged: slices.Clone(f.Nodes),
+		backups: map[core.NodeID][][]raftlog.Record{},
+	}
+	f.adjustOptions = injector.addCurrentMember
+	return injector
+}
+
+func (i *faultInjector) requireConvergence() {
+	i.healAll()
+	i.waitUntil("the membership change", func() bool { return !i.isChangingMembership })
+	i.waitUntil("balance", i.IsBalanced)
+	i.commitToAllShards()
 }
 
 // addCurrentMember updates the configuration of node 1 once all others in it may have been removed, as an empty disk requires.

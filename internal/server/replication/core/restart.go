@@ -11,7 +11,7 @@ import (
 	"github.com/galewright/galewright/internal/server/replication/schema"
 )
 
-// restart is the protocol that precedes every start of a replica, because its
+// restart is the protocol that precedes the start of a replica, because its
 // disk may be empty or rolled back. It voids the votes and acknowledgements of
 // earlier processes with a new term, then copies the best log of a quorum. Until
 // it ends, the replica handles no Raft message. journal/restart-protocol.md
@@ -103,6 +103,8 @@ func (r *restart) tick() {
 			"voters", r.group.committedReplicas.GetVoters())
 	}
 	switch {
+	case r.mayResume():
+		r.resumeReplica()
 	case r.phase == phaseCopy && c.getPeer(r.source).hasJustExpired(c.now):
 		r.beginRound(phaseFence)
 	case c.now < r.retryTime:
@@ -274,6 +276,11 @@ func (r *restart) startReplica() {
 		g.log.SetTerm(r.maxTerm+1, g.core.id)
 	}
 	g.logger.Debug("replica started", "term", g.log.GetCurrentTerm(), "duration", g.core.now-r.startTime)
+	g.log.SetStartedGeneration(g.generation)
+	g.createReplica()
+}
+
+func (g *group) createReplica() {
 	replica, err := newReplica(g)
 	g.restart, g.replica, g.isDiverged = nil, replica, false
 	g.core.recordFailure(err)

@@ -1,11 +1,15 @@
 package core_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/galewright/galewright/internal/server/replication/core"
 )
 
 func TestRegionRestartsWhileANodeOfAnotherIsDown(t *testing.T) {
@@ -24,4 +28,79 @@ func TestThirdNodeRestartsWhileTwoAreDown(t *testing.T) {
 	crashNodes(f.Nodes[:3])
 	f.Node(3).Start()
 	require.True(t, f.commitWithin(0, 3*blockedTime), "three running nodes of five commit nothing")
+}
+
+func TestThirdProcessRestartsWhileTwoNodesAreDown(t *testing.T) {
+	f := newLoadedFixture(t, 1, 5, 2)
+	crashNodes(f.Nodes[:2])
+	for _, node := range slices.Concat(f.Nodes[2:], f.Nodes[2:]) {
+		node.Kill()
+		node.Start()
+		require.True(t, f.commitWithin(0, blockedTime))
+	}
+	startNodes(f.Nodes)
+	f.requireEqualReplicas()
+}
+
+func TestProcessesOfARegionRestartWhileANodeOfAnotherIsDown(t *testing.T) {
+	f := newRegionFixture(t, 1, 5, 1)
+	f.Node(4).Crash()
+	f.commitRepeatedly(1)
+	for _, node := range f.listNodes(0) {
+		node.Kill()
+		node.Start()
+	}
+	require.True(t, f.commitWithin(0, blockedTime))
+}
+
+// Nodes 1 to 3 hold a commit. Node 3 then restarts without it, from an older copy or on the host that it had before.
+func TestProcessWithAnOutdatedDiskDoesNotResume(t *testing.T) {
+	for _, usesOtherHost := range []bool{false, true} {
+		f := newLoadedFixture(t, 1, 5, 1)
+		node := f.Node(3)
+		f.RunFor(time.Second)
+		backup, firstHost := slices.Clone(node.Records), *node
+		if usesOtherHost {
+			node.Kill()
+			firstHost = *node
+			restartFromBackup(node, backup)
+			f.waitUntil("readiness", f.IsReady)
+		}
+		f.isolateNodes(4, 5)
+		f.commitRepeatedly(1)
+		crashNodes(f.Nodes[:2])
+		if node.Kill(); usesOtherHost {
+			*node = firstHost
+		}
+		node.Records, f.GetLink = backup, nil
+		// The second process finds the disk as the first one left it.
+		for range 2 {
+			node.Start()
+			require.False(t, f.commitWithin(0, blockedTime))
+			require.Equal(t, core.RoleRestarting, node.Core.GetStatus().Shards[0].Role)
+			node.Kill()
+		}
+		startNodes(f.Nodes)
+		f.requireEqualReplicas()
+	}
+}
+
+func TestRandomProcessRestartsLoseNoCommit(t *testing.T) {
+	t.Parallel()
+	for offset := range *seedCount / 4 {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			f := newLoadedFixture(t, seed, []int{5, 3, 5, 7}[seed%4], 1)
+			injector := newFaultInjector(f)
+			f.startWorkload(15 * time.Millisecond)
+			for range faultsPerRun / 2 {
+				injector.injectFault()
+				node := injector.drawNode()
+				node.Kill()
+				node.Start()
+				f.RunFor(f.DrawDuration(4 * time.Second))
+			}
+			injector.requireConvergence()
+		})
+	}
 }

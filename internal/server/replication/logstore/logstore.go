@@ -38,6 +38,8 @@ type Store struct {
 	// writeCount is the number of writes in the database. countFile repeats it.
 	writeCount uint64
 	countFile  vfs.File
+	// marker is nil unless OpenMarker has succeeded.
+	marker *marker
 }
 
 // Open opens or creates the database under directory and loads its content. If the
@@ -169,7 +171,7 @@ func (s *Store) readDisk() (*raftlog.Disk, error) {
 func (s *Store) Write(operations []raftlog.Operation) error {
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	for _, operation := range operations {
+	for _, operation := range s.marker.addRunID(operations) {
 		var err error
 		if operation.End != nil {
 			err = batch.DeleteRange(operation.Key, operation.End, nil)
@@ -188,12 +190,12 @@ func (s *Store) Write(operations []raftlog.Operation) error {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	return s.updateCountFile()
+	return errors.Join(s.marker.recordWrite(s.writeCount), s.updateCountFile())
 }
 
 // Close closes the database.
 func (s *Store) Close() error {
-	return errors.Join(s.countFile.SyncData(), s.countFile.Close(), s.database.Close())
+	return errors.Join(s.countFile.SyncData(), s.countFile.Close(), s.marker.closeFile(), s.database.Close())
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

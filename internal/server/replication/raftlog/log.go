@@ -28,6 +28,7 @@ type Log struct {
 	offset             uint64
 	term, vote, commit uint64
 	generations        *schema.Generations
+	startedGeneration  uint64
 	// snapshot is nil while the log is empty.
 	snapshot *schema.Snapshot
 	// entries follow base without gaps. base is at or before the snapshot.
@@ -62,7 +63,7 @@ func (l *Log) loadRecord(kind byte, value []byte) error {
 			return errors.New("the commit index exceeds the last index")
 		}
 		l.term, l.vote, l.commit = state.Term, state.Vote, max(l.commit, state.Commit)
-		l.generations = state.Generations
+		l.generations, l.startedGeneration = state.Generations, state.StartedGeneration
 	default:
 		return errors.New("unknown record kind")
 	}
@@ -127,6 +128,15 @@ func (l *Log) GetGenerations() *schema.Generations { return l.generations }
 // SetGenerations stores generations.
 func (l *Log) SetGenerations(generations *schema.Generations) {
 	l.generations = generations
+	l.writeHardState()
+}
+
+// GetStartedGeneration returns the value of the latest [Log.SetStartedGeneration], or 0.
+func (l *Log) GetStartedGeneration() uint64 { return l.startedGeneration }
+
+// SetStartedGeneration stores the generation of the replica whose votes and acknowledgements the log holds.
+func (l *Log) SetStartedGeneration(generation uint64) {
+	l.startedGeneration = generation
 	l.writeHardState()
 }
 
@@ -207,7 +217,9 @@ func (l *Log) Delete(tombstone *schema.ReplicaSet) {
 func (l *Log) GetTombstone() *schema.ReplicaSet { return l.tombstone }
 
 func (l *Log) writeHardState() {
-	state := &schema.HardState{Term: l.term, Vote: l.vote, Commit: l.commit, Generations: l.generations}
+	state := &schema.HardState{
+		Term: l.term, Vote: l.vote, Commit: l.commit, Generations: l.generations, StartedGeneration: l.startedGeneration,
+	}
 	l.write(hardStateKind, 0, schema.Encode(state))
 }
 

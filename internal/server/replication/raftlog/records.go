@@ -49,6 +49,11 @@ func DecodeWriteCount(value []byte) (uint64, error) {
 	return state.Term, err
 }
 
+// EncodeRunID returns the record that identifies the process which last wrote to a store. Its form is that of [EncodeWriteCount].
+func EncodeRunID(id uint64) Record {
+	return Record{makeKey(hardStateKind, math.MaxUint32-1, 0), schema.Encode(&schema.HardState{Term: id})}
+}
+
 // Disk is the in-memory image of one node's durable state. Every change takes
 // effect at once and queues the operations that persist it.
 type Disk struct {

@@ -657,6 +657,8 @@ type HardState struct {
 	Vote          uint64       `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit        uint64       `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	Generations   *Generations `protobuf:"bytes,4,opt,name=generations,proto3" json:"generations,omitempty"`
+	// That of the local replica which last completed the restart protocol, or 0.
+	StartedGeneration uint64 `protobuf:"fixed64,5,opt,name=started_generation,json=startedGeneration,proto3" json:"startedGeneration,omitempty"`
 }
 
 func (x *HardState) Reset() {
@@ -691,6 +693,13 @@ func (x *HardState) GetGenerations() *Generations {
 		return x.Generations
 	}
 	return nil
+}
+
+func (x *HardState) GetStartedGeneration() uint64 {
+	if x != nil {
+		return x.StartedGeneration
+	}
+	return 0
 }
 
 // Snapshot replaces a log up to and including position.
@@ -1369,6 +1378,7 @@ func (m *HardState) CloneVT() *HardState {
 	r.Term = m.Term
 	r.Vote = m.Vote
 	r.Commit = m.Commit
+	r.StartedGeneration = m.StartedGeneration
 	r.Generations = protobuf_go_lite.CloneVTValue(m.Generations)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1954,6 +1964,9 @@ func (this *HardState) EqualVT(that *HardState) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Generations, that.Generations) {
+		return false
+	}
+	if this.StartedGeneration != that.StartedGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3099,6 +3112,11 @@ func (m *HardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.StartedGeneration != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.StartedGeneration))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Generations != nil {
 		size, err := m.Generations.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3895,6 +3913,7 @@ func (m *HardState) SizeVT() (n int) {
 		l = m.Generations.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.StartedGeneration)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5469,6 +5488,17 @@ func (m *HardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedGeneration", wireType)
+			}
+			m.StartedGeneration = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.StartedGeneration = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
