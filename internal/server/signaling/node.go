@@ -238,11 +238,14 @@ func (n *Node) GetNotReadyCause() string {
 	if n.IsDraining() {
 		return "the node is draining"
 	}
-	status := n.replication.GetStatus()
+	return findNotReadyCause(n.config.ID, n.replication.GetStatus())
+}
+
+func findNotReadyCause(id mesh.NodeID, status replication.Status) string {
 	if !status.Ready && !status.ServesOtherShards {
 		return status.NotReadyCause
 	}
-	if slices.ContainsFunc(status.Members, func(member replication.Member) bool { return member.ID == n.config.ID && member.Leaving }) {
+	if slices.ContainsFunc(status.Members, func(member replication.Member) bool { return member.ID == id && member.Leaving }) {
 		return "the node is being removed"
 	}
 	return ""
