@@ -18,3 +18,20 @@ Always waiting for all members would be simpler, but the flag is also the way to
 **Cost.** A shard with fewer than three disks waits until every lost node has its replacement. A bare majority starts 10 s later.
 
 **Tests.** `TestForcedStartKeepsTheNewestSurvivingLogInAnyStartOrder` and `TestForcedStartWaitsForAMemberThatTheOlderDiskDoesNotKnow`.
+
+## Member lists and replica sets of the lost history
+
+**Symptom.** A lost node that returned after the forced start imposed its newer member list. The test for that led to worse: its replica sets also counted as
+committed, so the nodes that they omitted deleted their logs, with the commits since the forced start.
+
+**Cause.** Both are spread by gossip, outside Raft, and the newer one won. The forced start raised the terms, but neither of these.
+
+**Fix.** A topology is ordered by the latest term in which a leader had it, and then by its version. A replica ignores a replica set from before the last term of
+its log unless the log has it, which Raft guarantees within one history. A leader that hears of such a set commits its own again, which then is the newer one.
+
+**Failed attempt.** Repeating the set once after `--assume-disk-intact` missed an undeclared rollback: a node that the lost history had removed from a
+shard stayed silent, and never got its replica back. It now reports the contradiction to the leader.
+
+**Cost.** After each election in the topology group, every node stores the topology once more. The order of topologies needs format 4.
+
+**Tests.** `TestMemberListOfALostHistoryIsIgnored` and `TestReplicaSetsOfALostHistoryDeleteNoReplica`.

@@ -15,7 +15,7 @@ keeps incarnation 0, which needs no migration and still differs from every new o
 An empty node has to choose, and taking the first topology that it hears would let one old node capture it. It follows only a sender that
 hears enough of its own incarnation for some group to work, since it could copy nothing from fewer. A sender that is not among its
 configured members counts only after those have been silent for 3 s. Refusing such senders altogether would strand a wiped node
-whose configured members have all been replaced.
+whose configured members have all been replaced. That fallback was [later removed](bug-old-majority-boots.md#other-node-ids).
 
 Two clusters that were both created before format 4 still cannot be told apart, once the old node runs the new release too.
 

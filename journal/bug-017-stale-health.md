@@ -22,3 +22,6 @@ A report of a released peer that its own link delays still counts from its arriv
 
 **Tests.** `TestDelayedReportsDoNotMakeADegradedSessionHealthy`, `TestOvertakenReportDoesNotReplaceANewerOne`,
 `TestLeasesDoNotDependOnTheOffsetOfTheLeaderClock` and `TestReportIsDatedByTheSocketClock`.
+
+**The report in a hello.** The peer dates it from the answer to its upgrade request, but the socket's clock began only when the gateway got to the socket. A pause or a backlog
+between the two made an old report fresh. The clock now starts at the answer; `TestReportInTheHelloOfALateSocketIsNotFresh` shows it.

@@ -15,5 +15,8 @@ Each cell has three samples of the sessions that read `healthy`, in one run.
 Both lose leases from the same load, and both recover afterwards. Beyond that load the later code shows fewer, which may be because [it no longer counts a report that has waited](bug-017-stale-health.md).
 In a repetition beside other work, bfc521f collapsed first, with 45 elections against 16. So no regression was found, though 48 nodes were not repeated.
 
-**Not fixed.** A node with too little CPU to read its peers' reports shows working calls as `recovering` or `degraded`. It cannot know better, and a longer lease would show dead calls as healthy.
-No test shows this, because it needs real CPU starvation.
+**Fixed: `degraded`.** A report that was read after its lease counted for nothing, so after 15 s of such reports a working call was `degraded`, with a commit and a webhook.
+Those 15 s now count from when the last healthy reports were sent. `TestCallWithLateReportsIsDegradedOnlyAfterTheyStop` shows it, and that a dead call is `degraded` as early as before.
+
+**No fix is possible for the lease.** Take a node that reads its input 7 s late. In one execution the call works, and in the other both peers lost power 6 s ago.
+The node has read the same messages in both, and must not show the second as healthy. So it shows both as `recovering`. `TestCallWithLateReportsStaysHealthy` is expected to fail.

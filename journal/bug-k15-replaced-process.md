@@ -24,4 +24,24 @@ messages. That costs one reconnection for each channel. `TestFirstMessageAfterAn
 
 **A regression of these fixes.** Once connections followed a node's address, the earlier process came back into use when the later one stopped. The leader's
 heartbeat then committed entries that only the later one had acknowledged, and Raft panicked. The replica now runs the restart protocol, as a rolled-back
-one does. `TestSecondNodeWithOneIDIsNamed` panicked without that. Until the first heartbeat, the earlier process can still vote with its shorter log.
+one does. `TestSecondNodeWithOneIDIsNamed` panicked without that.
+
+## Votes of the earlier process
+
+**Symptom.** Nodes 1, 2 and the replacement of node 5 committed a write. With those cut off, the resumed process and the two lagging nodes elected a leader without it.
+
+**Cause.** The restart protocol voids what earlier processes did, and assumed that they have ended.
+
+**Fix.** Each start of a replica has a generation: the term of its fence, and 16 random bits. The fence stores it at its quorum, and every Raft message repeats all that
+its sender knows. Messages of an earlier generation are ignored, and their sender starts again. A majority with the earlier process includes a node of that
+quorum, so the candidate or leader learns of the later one with that node's response, and ends its term if it has already counted the earlier one.
+
+**Rejected.** Remembering the later process only at the nodes that heard it fails when the candidate is the one node that did not. Restarting every replica that has
+been out of contact would stop a shard whose third node pauses while two are down. Sending the generations only with votes misses a leader that is elected during the fence.
+
+**A second bug.** The random test still diverged in most seeds. A replica that started again within its process kept log entries that its snapshot covers, and Raft
+applied them twice. The restart on a heartbeat, above, had that bug. Raft is now given the applied index.
+
+**Cost.** About 50 bytes in each Raft message and each stored hard state. A process of an earlier release has no generation, and is still heard.
+
+**Tests.** `TestReplacedProcessFormsNoMajorityWithLaggingReplicas` failed in 16 of 16 variants, and `TestAlternatingProcessesWithOneIDLoseNoCommit` in about half of its seeds.

@@ -15,8 +15,26 @@ since a longer partition would outlast it.
 
 **Cost.** An empty node whose configured addresses are all outdated no longer joins through those IDs. It logs a warning, and needs a current configuration.
 
-**Still open.** An empty node follows an ID that is not configured at all, once no configured member has answered for 3 s. That lets a node with an outdated
-member list rejoin, but the ID may belong to the earlier cluster. Removing the fallback is a fix left to try; such a node would then need a current list.
-`TestEmptyNodeIgnoresAnEarlierClusterWithOtherIDs` is expected to fail.
-
 **Test.** `TestEmptyNodeIgnoresConfiguredIDsOnOtherHosts`. Two tests beside it cover aliases.
+
+## Other node IDs
+
+An empty node still followed an ID that was not configured at all, once no configured member had answered for 3 s. After a restore onto other IDs, that
+was the earlier cluster.
+
+**Rejected.** Following such a sender only if its member list has all configured members would have kept the fallback. But a restore of seven nodes onto
+three of the same hosts passes that check, and looks exactly like a node whose list names only three.
+
+**Fix.** The fallback is gone. The node's readiness says that it hears nodes which are not configured.
+
+**Cost.** An empty node whose configured members are all down waits for one. If all have been removed, it needs a current list.
+
+**Tests.** `TestEmptyNodeIgnoresAnEarlierClusterWithOtherIDs`. `TestEmptyNodeRejoinsOnceAConfiguredMemberRuns` replaces the test that required the fallback.
+Seeds 4 and 33 of `TestRandomFaults` removed every other initial node and then wiped node 1, so that test now configures one current member, as the manual requires.
+Its faults, seeds and checks are the same.
+
+## The signaling channels
+
+Only replication's envelopes had the incarnation. An operator's call through an old node could therefore drain the new node at the same address, and a
+resumed gateway could reach a new leader. Leader and gateway messages now have it too, at 9 bytes each. Requests for a node's counters still pass, so
+that `cluster status` can name a member's foreign directory. `TestCallsOfAnotherIncarnationAreIgnored` shows it.

@@ -1,4 +1,4 @@
-# A third node cannot restart while two are down (open)
+# A third node cannot reboot while two are down (open)
 
 **Found by** an independent model tester.
 
@@ -13,10 +13,24 @@ execution. C, D and E have the same state and get the same messages in both, so 
 second. A marker of a clean stop does not help, since it is copied with the disk. It would take a counter outside the disk, or commits on
 four replicas, which would stop the shard whenever two nodes are down.
 
-For a restart of only the process, a fix is left to try, as an independent review by a model noted: a marker in the host's memory, such as
-/run, is a counter outside the disk. It detects a replaced disk, but not a restored snapshot of a virtual machine with its memory.
-
 The operator knows whether the disk is current, and says so with `--assume-disk-intact`.
 
 **Test.** `TestThirdNodeRestartsWhileTwoAreDown` is expected to fail. `TestRolledBackReplicaWaitsForTheOnlyOtherCopy` shows the other
 execution on three nodes.
+
+## A restart of only the process (fixed)
+
+An independent review by a model noted that the host's memory is a counter outside the disk. After each sync, and before any acknowledgement, the store writes its run ID
+and write count to a file on tmpfs. A disk that matches has every acknowledged write, so the process differs from a paused one only by lost messages. If the restart
+protocol has no quorum after 2 s, the replica continues its stored [generation](bug-k15-replaced-process.md#votes-of-the-earlier-process) with a bare majority.
+
+- The count alone would accept a later copy from an earlier run, so the run ID must match too.
+- The marker does not know that the node has run on another host meanwhile. That start had a higher generation, which every majority knows.
+- The first version lost a commit. A process that waited on a rolled-back disk wrote a matching marker, and the next one resumed. A start without a match now
+  erases the stored generation in its first write.
+
+**Cost.** One write of 16 bytes to tmpfs for each sync. A snapshot of a virtual machine with its memory restores the marker too; one of a running node always bypassed the protocol.
+
+**Tests.** `TestThirdProcessRestartsWhileTwoNodesAreDown`, `TestProcessesOfARegionRestartWhileANodeOfAnotherIsDown`, `TestProcessWithAnOutdatedDiskDoesNotResume`,
+`TestRandomProcessRestartsLoseNoCommit` and `TestMarkerMatchesOnlyTheLatestDatabase`. The simulation's check that a starting replica has every earlier commit
+now exempts one that resumes its generation.
