@@ -78,8 +78,10 @@ func (g *group) isOfLostHistory(replicas *schema.ReplicaSet) bool {
 }
 
 // reportLostReplicas sends a configuration that claim contradicts to its leader, which then replaces it.
+// A leader of an earlier release would adopt it.
 func (g *group) reportLostReplicas(leader uint64, claim *schema.Leadership) {
-	if isLostBefore(g.committedReplicas, claim.Replicas, claim.Term) {
+	if isLostBefore(g.committedReplicas, claim.Replicas, claim.Term) &&
+		g.core.getPeer(leader).maxFormatVersion >= topologyTermFormatVersion {
 		g.sendMessage(leader, &schema.GroupMessage{Fence: &schema.Fence{CommittedReplicas: g.committedReplicas}})
 	}
 }
