@@ -32,7 +32,10 @@ func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
 		s.confirmLeadership(sendResult)
 		return
 	}
-	if isAdmitted, nonce := s.callGuards.AdmitCall(call.Guard, s.config.Clock.Now(), s.config.Random); isAdmitted {
+	if _, isAnswered := s.resultDeadlines[call.Id]; isAnswered {
+		// A new nonce would overtake the large result, and the caller would then discard that.
+		s.confirmLeadership(sendResult)
+	} else if isAdmitted, nonce := s.callGuards.AdmitCall(call.Guard, s.config.Clock.Now(), s.config.Random); isAdmitted {
 		s.proposeCommand(command, func(_ registry.Result, err error) {
 			s.callGuards.FinishCall(call.Guard)
 			sendResult(err == nil)

@@ -13,6 +13,8 @@ const (
 	largeResultSize = 64 << 10
 	// minResultRate is the bytes per second at which a large result is assumed to be still on its way.
 	minResultRate = 2 << 20
+	// resultRetention keeps its call ID for as long after that as the caller may repeat a write.
+	resultRetention = 5 * time.Second
 )
 
 // sendCallResult answers a call. A large result takes a connection of its own, and the caller's repetitions do not queue copies behind it.
@@ -30,7 +32,7 @@ func (s *shard) sendCallResult(caller core.NodeID, call *nodewire.Call) {
 		}
 	}
 	if s.config.Network.Send(caller, channel, payload) && len(payload) >= largeResultSize {
-		maps.DeleteFunc(s.resultDeadlines, func(_ uint64, deadline time.Time) bool { return now.After(deadline) })
+		maps.DeleteFunc(s.resultDeadlines, func(_ uint64, deadline time.Time) bool { return now.Sub(deadline) > resultRetention })
 		s.resultDeadlines[call.Id] = now.Add(time.Duration(len(payload)) * time.Second / minResultRate)
 	}
 }

@@ -47,3 +47,25 @@ func TestLargeResultIsSentOnceAndApartFromThePeersMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedWriteGetsNoNonceThatCouldOvertakeItsLargeResult(t *testing.T) {
+	f := newFixture(t, Policy{})
+	field, _ := f.joinSession()
+	field.changeTransfers(2000, registrytest.NewOffer)
+	call := &nodewire.Call{
+		Id: 1, Shard: uint32(sessionShard), Operation: nodewire.Operation_END_SESSION, SessionId: field.sessionID,
+		AcceptsResultChannels: true, Guard: &nodewire.CallGuard{OperationId: 1, TimeoutMs: 5000},
+	}
+	sendCall := func() {
+		f.leaders[1].HandleMessage(gatewayNode, &nodewire.LeaderMessage{Call: call.CloneVT()})
+		f.advanceTime(250 * time.Millisecond)
+	}
+	sendCall()
+	call.Id, call.Guard.Nonce = 2, f.callResult.Nonce
+	for range 19 {
+		sendCall()
+		require.Zero(t, f.callResult.Nonce)
+		require.True(t, f.callResult.Session.State.HasEnded())
+		f.inspectSession(field.sessionID)
+	}
+}
