@@ -12,7 +12,6 @@
 
 ## Not changed
 
-- Repeated hellos of version 0 are charged to the role's budget of 2 MiB/s for updates, with the transfers that they visit.
 - One node's retry-after delays the dials to all nodes, as the protocol says. Behind a load balancer a peer cannot tell nodes apart, and in a full cluster each further dial costs a
   handshake. A new call can therefore wait 10 to 20 s although another node has space.
 - A middlebox that resets a socket and then blocks the peer makes it `absent` rather than `degraded`. The kernel of a killed process with unread input sends the same reset.

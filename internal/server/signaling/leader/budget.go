@@ -20,6 +20,10 @@ const (
 	commandWork, transferWork = 2 << 10, 4
 	// changeWork and rangeWork cover the allocations and the sorting, which cost more than the few encoded bytes.
 	changeWork, rangeWork = 128, 32
+	// freezeWork is that of comparing a reported freeze with one record of the history, which is decoded for it.
+	freezeWork = 64
+	// maxOmissionWork caps the charge for selecting a first update's transfers, so that a restart stays within updateBurst.
+	maxOmissionWork = workRate / 4
 
 	// pathBurstCount paths of one purpose are created at once, and then one in each pathInterval.
 	// The burst covers two passes of the recovery ladder.
@@ -111,6 +115,9 @@ func (s *session) chargePath(request *wire.Request) {
 func (s *session) estimateWork(request *wire.Request) int {
 	work := commandWork + 2*request.SizeVT() + transferWork*s.shard.registry.CountUnfinishedTransfers(s.state)
 	work += changeWork * len(request.GetChangeTransfers().GetChanges())
+	if count := len(request.GetRecordFreezes().GetFreezes()); count > 0 {
+		work += freezeWork * count * min(int(s.state.Freezes.GetCount())+count, wire.MaxFreezeCount)
+	}
 	for _, transfer := range s.listNamedTransfers(request) {
 		work += transfer.SizeVT() + rangeWork*len(transfer.Saved)
 	}

@@ -105,3 +105,19 @@ func TestFullShardRefusesLargeSessionsFirstAndKeepsCallsWorking(t *testing.T) {
 	require.Equal(t, shardFullMessage, getFailure(large, 5000), "a delayed copy of a refused offer must not apply")
 	require.Empty(t, getFailure(large, 5001))
 }
+
+func TestFreezeReportsPayForTheHistoryThatTheyVisit(t *testing.T) {
+	f := newFixture(t, Policy{})
+	_, expert := f.joinSession()
+	report := new(wire.RecordFreezes)
+	for range wire.MaxFreezeCount {
+		report.Freezes = append(report.Freezes, new(wire.Freeze))
+	}
+	var ids []uint64
+	for range 4 {
+		ids = append(ids, expert.submitRequest(&wire.Request{Operation: &wire.Request_RecordFreezes{RecordFreezes: report}}))
+	}
+	f.advanceTime(time.Second)
+	require.Equal(t, wire.Result_APPLIED, expert.getReply(ids[0]).GetResult())
+	require.Equal(t, wire.Result_RETRY_LATER, expert.getReply(ids[3]).GetResult())
+}

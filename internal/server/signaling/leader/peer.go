@@ -122,6 +122,11 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 		return false
 	}
 	isCurrent := session.state.IsCurrentInstance(identity.Role, identity.Instance.GetId())
+	// An ended session is served without the registration that would check this.
+	if !isCurrent && session.state.MinTokenIssuedAt != 0 && identity.TokenIssuedAt < session.state.MinTokenIssuedAt {
+		s.sendError(socket, wire.ErrorCode_TOKEN_EXPIRED, "the token belongs to an earlier session with this ID, which has ended")
+		return true
+	}
 	isAhead := session.state.HasLost(forward.KnownVersion, forward.Report.GetEpoch())
 	// Any other version than the current instance's may belong to a deleted session of this ID, unless it was skipped.
 	isRolledBack := isCurrent && isAhead ||

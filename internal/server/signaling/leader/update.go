@@ -29,6 +29,7 @@ func (s *session) sendMissingChanges(socket socketAddress, forward *nodewire.For
 	}
 	update := s.shard.registry.BuildUpdate(s.state, forward.KnownVersion)
 	if forward.KnownVersion == 0 {
+		work.chargeWork(now, min(update.SizeVT(), maxOmissionWork))
 		update.Transfers = s.omitEarlierOutcomes(update.Transfers, role, forward.UnfinishedTransfers)
 	}
 	work.chargeWork(now, update.SizeVT()+transferWork*len(s.state.Transfers))

@@ -121,3 +121,16 @@ func TestRejoinListsOldFailureWithItsReplacement(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, []uint64{listed[0].Id, listed[1].Id})
 	require.Greater(t, listed[2].Id, uint64(1500))
 }
+
+func TestRepeatedHellosPayForTheOutcomesThatTheyOmit(t *testing.T) {
+	f := newFixture(t, Policy{})
+	field, _ := f.joinSession()
+	field.changeTransfers(2000, registrytest.NewOffer)
+	field.changeTransfers(2000, newFailure)
+	field = field.restart()
+	require.Nil(t, field.socketError)
+	for range 18 {
+		field = f.openSocket(field.sessionID, field.hello)
+	}
+	require.Contains(t, field.socketError.GetMessage(), "limit of session state")
+}
