@@ -32,12 +32,14 @@ last picture. A first attempt to remove marks trusted every start that the leade
 confirmation came from the same late heartbeat. Only a start that the expert announced itself now removes the mark, as in seed 829.
 
 Seed 206 was the test's error: the picture returned 0.3 s before the run ended, and the report follows after 0.5 s. Such a run now lasts 5 s longer.
-`TestFreezeRecordsMatchWhileNodeClocksStep` adds the omitted steps of the nodes' clocks. A sleep of the expert that stops its clock is still omitted, because nobody sees that time.
+`TestFreezeRecordsMatchWhileNodeClocksStep` adds the omitted steps of the nodes' clocks. Nine of 800 seeds failed, all with a restart of the expert, so it does not judge that combination; see below. A sleep of the expert that stops its clock is still omitted, because nobody sees that time.
 
 ## Open
 
 | Case | Argument | Test that is expected to fail |
 |---|---|---|
-| Seed 1318: the expert dies milliseconds after the only picture between two freezes, which become one record | No disk or message differs from a run without that picture. Only a write before each such picture is shown could, and a crash after the write would then be wrong the other way. The random test joins such gaps | `TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords` |
+| The expert dies milliseconds after the only picture between two freezes, which become one record | No disk or message differs from a run without that picture. Only a write before each such picture is shown could, and a crash after the write would then be wrong the other way. The random test joins such gaps | `TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords` |
+| Seed 1318 is like that, but a heartbeat did leave | A new instance withholds its first picture's time for 0.5 s. Sending it would, by reading, lose the first freeze instead of joining it, so nothing was changed. The random test fails such a seed | The same |
+| A node's clock steps while a freeze spans the expert's restart, and the record is short, long or missing | The store and the leader's estimate are dated by the nodes' wall clocks, and the later date wins. Not fixed: the estimate would need the shard clock | `TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact` |
 | The expert cannot report and changes devices, and the field peer restarts | The field peer could store what it relays; that was not built | `TestUnreportedFreezesOutliveBothPrograms` |
-| Both devices lose power in a working call | Nobody knows whether pictures followed the last report, unless the expert writes to disk throughout every call | `TestFreezeIsExactIfBothDevicesLosePower` |
+| Both devices lose power in a working call | Nobody knows whether pictures followed the last report, unless the expert writes to disk throughout every call. A write every 1.5 s passed this test, but one of 300 random runs then recorded 19 s of moving picture without a mark, so it was dropped | `TestFreezeIsExactIfBothDevicesLosePower` |

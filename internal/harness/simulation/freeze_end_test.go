@@ -233,3 +233,16 @@ func TestFreezeThatIsOpenAtTheEndIsRecordedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact(t *testing.T) {
+	knownissue.ExpectFailure(t, "the records differ from the gaps")
+	checkExactRecords(t, func(sim *simulator, s *session) {
+		defer failMedia(sim, s.field)()
+		for _, node := range sim.cluster.servers {
+			sim.Schedule(8*time.Second, setTemporarily(sim, node.Address, &node.wallClockOffset, 8*time.Second, 0))
+		}
+		sim.RunFor(4 * time.Second)
+		s.expert.restartProgram(2*time.Second, false)
+		sim.RunFor(3 * time.Second)
+	})
+}
