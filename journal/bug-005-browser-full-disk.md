@@ -36,5 +36,27 @@ state. Another program that keeps filling the disk can still take the released s
 **Tests.** "keeps its call and its transfers through a full disk and a reload" in `web/test/browser/durability.test.ts`, for both browsers,
 on a real ext4.
 
-**Still open in Firefox.** In one of four full runs of the suite, the receiver stayed in `storage_backpressure` for 60 s after the reload. The likely cause
-is a handle that the reload closed on the full disk; that is not verified. The test's Firefox variant is marked `todo` until this is fixed.
+## Firefox still stopped in one run of three
+
+**Cause.** Closing handles early only narrowed the window. Firefox marks each open file as "tracked" in its SQLite index, and cannot clear the mark on a
+full disk. A later connection that counts a tracked file runs `GetMaybeTrackedUsage` for every open, and that query has a stray `)`
+(`FileSystemDatabaseManagerVersion001.cpp`). A page without the SDK confirmed it: the index kept the mark, and `createSyncAccessHandle` and `createWritable`
+failed with `UnknownError` for every file, also with free space and after further reloads. `getFile` and the creation of names still worked.
+
+**Fix.** An entry that gives no access handle gets an *overlay*: its content is read with `getFile`, and its further writes are committed to IndexedDB.
+The same mechanism continues [a file that a suspended tab holds](bug-suspended-tab-file.md).
+
+| Rejected option, none of them built | Reason |
+|---|---|
+| Remove the tracked file | No interface tells which one it is, it can hold saved chunks, and the count is read again only after every tab has closed |
+| Keep the connection alive in a service worker | The SDK has none, and it stops when idle |
+
+**Cost.** One more lookup of a name for each opened entry. An overlay is never merged, and an earlier release cannot read it.
+
+**Test.** "firefox continues its files after a reload has closed an access handle on a full disk" holds a file open itself, so it does not depend on the
+worker's timing. It reads the file through the SDK, because in that environment Firefox did not even download a blob of one byte afterwards.
+
+## The redo log's replay had no guard
+
+Found by reading. The replay created entries without asking `SpaceReserve`, and its failure blocked every entry of the origin. It now requires free space,
+and blocks only the entries that are still lost.

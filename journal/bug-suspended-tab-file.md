@@ -1,15 +1,20 @@
-# A suspended tab blocks its file in the second tab (open)
+# A suspended tab blocked its file in the second tab
 
 **Found by** an independent model tester.
 
-**Symptom.** The receiving tab's process is stopped, and the link is opened in a second tab. The call moves, but the running file saves nothing more until
-the first tab runs again or is closed.
+**Symptom.** The receiving tab's process is stopped, and the link is opened in a second tab. The call moved, but the running file saved nothing more, and
+the page blamed the other user's storage.
 
 **Cause.** The stopped worker keeps its exclusive access handle, and no interface revokes one.
 
-**Fix.** None yet. Chromium's shared mode `readwrite-unsafe` would let the old worker write after the takeover, which breaks the fence. A locked file cannot be
-renamed or removed, so continuing in a copy needs a new naming format for the store.
+**Fix.** After 1.5 s of a locked entry, the new instance continues in an [overlay](bug-005-browser-full-disk.md) in IndexedDB. The overlay covers the entry, and its
+records are ordered by start count, so a late write of the old worker cannot change what the new one has saved. A page that is receiving no longer names only the
+other user's storage.
 
-**Cost.** None.
+Chromium's shared mode `readwrite-unsafe` was rejected, because it would let the old worker overwrite saved chunks. A copy under a new name would need the
+file's size again.
 
-**Test.** "a second tab saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts` is expected to fail.
+**Cost.** The file waits for 2 to 3 s. It cannot be deleted until the first tab runs or closes. A tab that is stopped inside an IndexedDB transaction
+still blocks the second one, until the browser aborts that transaction.
+
+**Tests.** "saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts`, for both browsers, and `web/test/unit/extents.test.ts`.

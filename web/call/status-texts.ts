@@ -36,6 +36,7 @@ export const LINK_PROBLEMS: Record<LinkProblem, [title: string, advice: string]>
 export interface CallContext {
   role: Role;
   isStorageFull: boolean;
+  isReceiving?: boolean;
   isPausedLocally: boolean;
 }
 
@@ -52,6 +53,9 @@ export function describeReason({ status, reason, detail }: Status, context: Call
   const signalAdvice = isField
     ? "Move to a better signal, or use Take photo for details."
     : "Ask for a photo of details.";
+  const storageAdvice = context.isReceiving
+    ? `the storage of this device or of the ${other}'s is full or faulty.`
+    : `the ${other}'s storage is full: ask them to free space.`;
   const texts: Record<Reason, string> = {
     joining: status === "connecting" ? "Joining the call." : `The call is not connected. ${reconnecting}`,
     fresh_evidence: "",
@@ -83,7 +87,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     registry_unavailable: "The service has a fault. Keep this page open; the call and files continue when it is back.",
     storage_backpressure: context.isStorageFull
       ? STORAGE_FULL
-      : `Files are waiting to be stored. If this lasts, the ${other}'s storage is full: ask them to free space.`,
+      : `Files are waiting to be stored. If this lasts, ${storageAdvice}`,
     user_paused: context.isPausedLocally
       ? "You paused the video. Press Resume video."
       : `The ${other} paused the video.`,

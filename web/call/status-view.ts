@@ -89,7 +89,12 @@ export function showStatus(session: Session): void {
     } else {
       showOverlay(
         describePicture(session),
-        describeReason(status, { role, isStorageFull, isPausedLocally: settings.local.videoPaused }),
+        describeReason(status, {
+          role,
+          isStorageFull,
+          isReceiving: receivingIds.size > 0,
+          isPausedLocally: settings.local.videoPaused,
+        }),
       );
     }
   };

@@ -16,6 +16,7 @@ import {
   removeSessionDirectory,
   STORAGE_NAME,
 } from "./layout.js";
+import { listOverlaidEntries } from "./overlay.js";
 import { removeEntry, removeWithLogs } from "./redo-log.js";
 import type { StoredSessionId } from "./types.js";
 
@@ -39,6 +40,8 @@ export async function deleteSessionData(key: string): Promise<void> {
 
 async function removeSession(key: string): Promise<void> {
   await deleteInstanceRecord(key);
+  const directory = await ignoreMissing(openSessionDirectory(key));
+  if (directory) for (const name of await listOverlaidEntries(directory)) await removeEntry(directory, name);
   await removeWithLogs(key, "", (): Promise<void> => removeSessionDirectory(key));
 }
 

@@ -6,6 +6,7 @@ import { ignoreDenial, runUnderLock } from "./availability.js";
 import { Database, type WriteTransaction } from "./database.js";
 import { ignoreMissing } from "./errors.js";
 import { openSessionDirectory, STORAGE_NAME } from "./layout.js";
+import { getOverlayMarkerName, removeOverlay } from "./overlay.js";
 import { useSyncHandle, writeFully } from "./sync-handle.js";
 
 /** Linux writes a dirty page within 35 s by default. The rest allows for a busy disk and for power-saving settings. */
@@ -75,9 +76,12 @@ export async function removeWithLogs(key: string, namePrefix: string, remove: ()
   if (deletion.status === "rejected") await deleteLogs([range]);
 }
 
-/** Deletes an entry of a session's directory and its log. Succeeds if it is missing. */
+/** Deletes an entry of a session's directory, its overlay and its log. Succeeds if it is missing. */
 export function removeEntry(directory: FileSystemDirectoryHandle, name: string): Promise<void> {
-  return removeWithLogs(directory.name, name, (): Promise<void> => directory.removeEntry(name));
+  return removeWithLogs(directory.name, name, async (): Promise<void> => {
+    await ignoreMissing(directory.removeEntry(name));
+    await removeOverlay(directory, name);
+  });
 }
 
 async function listEntries(): Promise<LoggedEntry[]> {
@@ -97,6 +101,14 @@ export async function listLostEntries(): Promise<EntryPath[]> {
   const paths: EntryPath[] = [];
   for (const entry of await listEntries()) if (await isLost(entry)) paths.push(entry.path);
   return paths;
+}
+
+/** Tells whether the entry, or the marker of its overlay, still needs its replay. */
+export async function isEntryLost([key, name]: EntryPath): Promise<boolean> {
+  const markerName = getOverlayMarkerName(name);
+  return (await listLostEntries()).some(
+    ([lostKey, lostName]: EntryPath): boolean => lostKey === key && getOverlayMarkerName(lostName) === markerName,
+  );
 }
 
 /** Deletes the log of each entry that has existed for `minAgeMs`. */
@@ -129,9 +141,10 @@ function replayWrites(path: EntryPath, handle: FileSystemSyncAccessHandle): Prom
 }
 
 /** Creates the entries whose names a power loss has erased. It runs only in a worker. */
-export function replayLostEntries(): Promise<void> {
+export function replayLostEntries(requireFreeSpace: () => Promise<void>): Promise<void> {
   return runUnderLock(LOG_NAME, async (): Promise<void> => {
     for (const path of await listLostEntries()) {
+      await requireFreeSpace();
       if (!(await setCreationTime(path, null))) continue;
       await useSyncHandle(await openEntry(path, true), replayWrites.bind(undefined, path));
       await setCreationTime(path, Date.now());

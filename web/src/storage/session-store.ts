@@ -3,12 +3,15 @@ import { createSHA256 } from "hash-wasm";
 import { findFileDenial, findLockDenial, runUnderLock, type StorageDeniedError } from "./availability.js";
 import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
 import { broadcastChange, reportFullStorage } from "./changes.js";
+import { EntryOpener, type EntryHandle } from "./entry-opener.js";
 import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, isQuotaError, logFailure } from "./errors.js";
 import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
 import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
+import { Overlay } from "./overlay.js";
 import { IDLE_RETENTION_MS, removeIdleSessions } from "./reclamation.js";
 import {
   deleteExpiredLogs,
+  isEntryLost,
   logCreation,
   logWrites,
   removeEntry,
@@ -16,7 +19,7 @@ import {
   type LoggedWrite,
 } from "./redo-log.js";
 import { SpaceReserve } from "./space-reserve.js";
-import { isOpen, openSyncHandle, writeFully } from "./sync-handle.js";
+import { isOpen, writeFully } from "./sync-handle.js";
 
 const LOG_EXPIRY_INTERVAL_MS = 5000;
 const HANDLE_IDLE_TIMEOUT_MS = 500;
@@ -36,10 +39,11 @@ function needsRedoLog(name: string): boolean {
 export class SessionStore {
   private key!: string;
   private instance!: Instance;
+  private opener!: EntryOpener;
   private denial: StorageDeniedError | undefined;
   /** Created by the first write. */
   private directory: FileSystemDirectoryHandle | undefined;
-  private readonly handles = new Map<string, Promise<FileSystemSyncAccessHandle>>();
+  private readonly handles = new Map<string, Promise<EntryHandle>>();
   /** The writes to each entry that its next flush adds to the redo log. */
   private readonly unloggedWrites = new Map<string, LoggedWrite[]>();
   private reserve = new SpaceReserve();
@@ -49,7 +53,9 @@ export class SessionStore {
   private newestImport: Promise<unknown> = Promise.resolve();
 
   /** Undoes the effects of a power loss on all sessions. */
-  readonly recoverEntries: () => Promise<void> = cacheUntilFailure(replayLostEntries);
+  readonly recoverEntries: () => Promise<void> = cacheUntilFailure((): Promise<void> =>
+    replayLostEntries((): Promise<void> => this.reserve.requireFreeSpace()),
+  );
 
   /** Must complete before any of the following methods is called. */
   async openSession(key: string, fallback: VersionedState | undefined): Promise<InstanceRecord> {
@@ -59,6 +65,7 @@ export class SessionStore {
       if (!(await findLockDenial())) await this.stealLock(getLockName(key));
       this.instance = await Instance.takeOver(key, fallback);
     });
+    this.opener = new EntryOpener(this.instance);
     this.instance.onStorageCleared = (): void => this.abandonHandles();
     this.denial = this.instance.getDenial() ?? (await findFileDenial());
     removeIdleSessions(IDLE_RETENTION_MS).catch((error: unknown): void =>
@@ -101,7 +108,7 @@ export class SessionStore {
     const hash = await createSHA256();
     const block = new Uint8Array(BLOCK_SIZE);
     for (let offset = 0; ;) {
-      const readSize = (await this.openFile(name, false)).read(block, { at: offset });
+      const readSize = await (await this.openFile(name, false)).read(block, { at: offset });
       if (readSize === 0) return hash.digest("binary");
       hash.update(block.subarray(0, readSize));
       offset += readSize;
@@ -112,16 +119,19 @@ export class SessionStore {
 
   /** Returns the filled part of `data`. Like writeFile, it moves the buffer back to the caller for reuse. */
   async readFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
-    const readSize = (await this.openFile(name, false)).read(data, { at: offset });
+    const readSize = await (await this.openFile(name, false)).read(data, { at: offset });
     return transfer(data.subarray(0, readSize), [data.buffer]);
   }
 
   async writeFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
     await this.runWrite(async (): Promise<void> => {
-      const isEmpty = (await this.openFile(name, true)).getSize() === 0;
+      let handle = await this.openFile(name, true);
+      const isEmpty = handle instanceof Overlay ? await handle.isEmpty() : handle.getSize() === 0;
       await this.reserve.requireReserve();
       if (needsRedoLog(name) && isEmpty) await logCreation([this.key, name]);
-      writeFully(await this.openFile(name, true), data, offset);
+      handle = await this.openFile(name, true);
+      if (handle instanceof Overlay) await handle.write(data, offset);
+      else writeFully(handle, data, offset);
     });
     if (needsRedoLog(name) && data.length > 0) {
       if (!this.unloggedWrites.has(name)) this.unloggedWrites.set(name, []);
@@ -134,7 +144,7 @@ export class SessionStore {
     // After a failed flush, the caller repeats its writes.
     const writes = this.unloggedWrites.get(name);
     this.unloggedWrites.delete(name);
-    (await this.openFile(name, false)).flush();
+    await this.runWrite(async (): Promise<void> => (await this.openFile(name, false)).flush());
     if (writes) {
       await this.runWrite(async (): Promise<void> => {
         await this.reserve.requireReserve();
@@ -158,6 +168,7 @@ export class SessionStore {
   async removeFile(name: string): Promise<void> {
     await this.closeFile(name);
     this.unloggedWrites.delete(name);
+    this.opener.forgetEntry(name);
     // Full storage must not prevent freeing space.
     await this.instance.checkOwnership().catch(ignoreStorageFailure);
     const directory = await ignoreMissing(this.openDirectory(false));
@@ -192,10 +203,10 @@ export class SessionStore {
     }
   }
 
-  /** Firefox needs disk space to close a handle. If a later reload has none, it opens no file of the origin again. */
+  /** Firefox needs disk space to close a handle. If a later reload has none, files need the slower overlays. */
   private closeHandles(): void {
     this.reserve.close();
-    const closeHandle = async (opening: Promise<FileSystemSyncAccessHandle>): Promise<void> => (await opening).close();
+    const closeHandle = async (opening: Promise<EntryHandle>): Promise<void> => (await opening).close();
     void Promise.allSettled([...this.handles.values()].map(closeHandle));
     this.handles.clear();
   }
@@ -211,6 +222,7 @@ export class SessionStore {
   private abandonHandles(): void {
     this.directory = undefined;
     this.reserve = new SpaceReserve();
+    this.opener = new EntryOpener(this.instance);
     this.handles.clear();
   }
 
@@ -232,13 +244,13 @@ export class SessionStore {
   }
 
   /** The result is valid only until the caller's next await. */
-  private async openFile(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
+  private async openFile(name: string, create: boolean): Promise<EntryHandle> {
     this.openingCount++;
     try {
       // The check detects cleared storage, whose directory and reserve are gone.
       if (create && !this.handles.has(name)) await this.instance.checkOwnership();
       const handle = await this.getHandle(name, create);
-      if (isOpen(handle)) return handle;
+      if (handle instanceof Overlay || isOpen(handle)) return handle;
       // Firefox closes every handle when the site's data is cleared.
       await this.closeFile(name);
       return await this.getHandle(name, create);
@@ -249,7 +261,7 @@ export class SessionStore {
     }
   }
 
-  private getHandle(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
+  private getHandle(name: string, create: boolean): Promise<EntryHandle> {
     let handle = this.handles.get(name);
     if (!handle) {
       this.handles.set(name, (handle = this.acquireHandle(name, create)));
@@ -260,11 +272,17 @@ export class SessionStore {
     return handle;
   }
 
-  private async acquireHandle(name: string, create: boolean): Promise<FileSystemSyncAccessHandle> {
+  /** A replay that fails, as for lack of space, blocks only the entries that need it. */
+  private async recoverEntry(name: string): Promise<void> {
+    await this.recoverEntries().catch(async (error: unknown): Promise<void> => {
+      if (await isEntryLost([this.key, name])) reportFullStorage(error);
+    });
+  }
+
+  private async acquireHandle(name: string, create: boolean): Promise<EntryHandle> {
     if (!this.denial && create) await this.reserve.requireFreeSpace();
-    if (!this.denial && needsRedoLog(name)) await this.recoverEntries().catch(reportFullStorage);
-    const file = await (await this.openDirectory(create)).getFileHandle(name, { create });
-    const handle = await openSyncHandle(file);
+    if (!this.denial && needsRedoLog(name)) await this.recoverEntry(name);
+    const handle = await this.opener.openEntry(await this.openDirectory(create), name, create);
     try {
       await this.instance.checkOwnership();
     } catch (error: unknown) {

@@ -1,6 +1,5 @@
-import { hasName } from "./errors.js";
 import { STORAGE_NAME } from "./layout.js";
-import { isOpen, openSyncHandle, writeFully } from "./sync-handle.js";
+import { isLockError, isOpen, isUsageTrackingError, openSyncHandle, writeFully } from "./sync-handle.js";
 
 const RESERVE_SIZE = 768 << 10;
 /** The size to which the file must be able to grow. Chromium charges this much quota for any open file. */
@@ -66,11 +65,12 @@ export class SpaceReserve {
 
   private async openFile(): Promise<void> {
     const root = await navigator.storage.getDirectory();
+    let file: FileSystemFileHandle | undefined;
     try {
-      this.handle = await openSyncHandle(await root.getFileHandle(`${STORAGE_NAME}-reserve`, { create: true }));
+      file = await root.getFileHandle(`${STORAGE_NAME}-reserve`, { create: true });
+      this.handle = await openSyncHandle(file);
     } catch (error: unknown) {
-      // WebKit uses the second name for a file that another tab has open.
-      if (!hasName(error, "NoModificationAllowedError") && !hasName(error, "InvalidStateError")) {
+      if (!file || !(isLockError(error) || isUsageTrackingError(error))) {
         // On a full disk, Firefox reports NotFoundError or UnknownError.
         throw new DOMException(`cannot open the reserve: ${String(error)}`, "QuotaExceededError");
       }

@@ -12,8 +12,8 @@ import {
   listSessionDirectories,
   openSessionDirectory,
   parseKey,
-  readEntry,
 } from "./layout.js";
+import { getOverlayMarkerName, readOverlaidEntry } from "./overlay.js";
 import { removeEntry } from "./redo-log.js";
 import type { FileDescription, StoredFile, StoredFileId, StoredSession } from "./types.js";
 
@@ -34,7 +34,7 @@ function parseMarker(text: string): FileDescription | undefined {
 /** A read fails if the marker is written between its two steps, which happens at most once. */
 async function readMarker(directory: FileSystemDirectoryHandle, transferId: string): Promise<string | undefined> {
   const readText = async (): Promise<string | undefined> =>
-    (await readEntry(directory, getEntryName(transferId, "published")))?.text();
+    (await readOverlaidEntry(directory, getEntryName(transferId, "published")))?.text();
   return ignoreMissing(readText().catch(readText));
 }
 
@@ -46,7 +46,7 @@ async function readStoredFile(
   const hasDigests = await ignoreMissing(directory.getFileHandle(getEntryName(transferId, "digests")));
   const [marker, data] = await Promise.all([
     readMarker(directory, transferId),
-    readEntry(directory, getEntryName(transferId, "data")),
+    readOverlaidEntry(directory, getEntryName(transferId, "data")),
   ]);
   if (marker === undefined || !data) return undefined;
   const description = parseMarker(marker);
@@ -72,7 +72,8 @@ async function readStoredSession(directory: FileSystemDirectoryHandle): Promise<
   }
   files.sort((first: StoredFile, second: StoredFile): number => second.receivedAt - first.receivedAt);
   let unfinishedBytes = 0;
-  for (const name of unfinishedNames) unfinishedBytes += (await readEntry(directory, name))?.size ?? 0;
+  for (const name of unfinishedNames)
+    if (name !== getOverlayMarkerName(name)) unfinishedBytes += (await readOverlaidEntry(directory, name))?.size ?? 0;
   return { ...parseKey(directory.name), isOpen: await isSessionOpen(directory.name), files, unfinishedBytes };
 }
 

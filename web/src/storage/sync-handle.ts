@@ -17,6 +17,19 @@ export async function openSyncHandle(file: FileSystemFileHandle): Promise<FileSy
   }
 }
 
+/** Tells whether openSyncHandle failed because the file is open elsewhere. WebKit uses the second name. */
+export function isLockError(error: unknown): boolean {
+  return hasName(error, "NoModificationAllowedError") || hasName(error, "InvalidStateError");
+}
+
+/**
+ * If Firefox closes a handle on a full disk, it cannot record the file's size. From the origin's next page on,
+ * openSyncHandle then fails with this error for every file, until the browser restarts.
+ */
+export function isUsageTrackingError(error: unknown): boolean {
+  return hasName(error, "UnknownError");
+}
+
 export async function useSyncHandle(
   file: FileSystemFileHandle,
   use: (handle: FileSystemSyncAccessHandle) => Promise<void> | void,

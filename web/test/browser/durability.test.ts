@@ -76,9 +76,7 @@ void describe("durability", PARALLEL, (): void => {
     }, CHROMIUM));
 
   for (const browser of ["chromium", "firefox"] as const) {
-    // The failure is intermittent, so expectFailure cannot require it.
-    const todo = browser === "firefox" && "known issue: its files can stay stopped after the reload";
-    test(`${browser} keeps its call and its transfers through a full disk and a reload`, { todo }, (): Promise<void> =>
+    test(`${browser} keeps its call and its transfers through a full disk and a reload`, (): Promise<void> =>
       Environment.run(
         async (environment: Environment): Promise<void> => {
           const disk = new ProfileDisk(environment, "expert");
@@ -100,8 +98,7 @@ void describe("durability", PARALLEL, (): void => {
           assert.equal(await evaluateWithFile(expert, DIGEST_EXPRESSION), await computeDigest(scanPath));
         },
         { browsers: { field: "chromium", expert: browser } },
-      ),
-    );
+      ));
   }
 
   test("firefox keeps and receives files after a reload on a disk that another program had filled", (): Promise<void> =>
@@ -120,6 +117,37 @@ void describe("durability", PARALLEL, (): void => {
         await field.sendFile(createRandomFile(environment, "second.bin", 1000));
         await field.waitForTransfer("second.bin", "completed");
         assert.equal(await evaluateWithFile(expert, "(await sdk.listStoredSessions())[0].files.length"), 2);
+      },
+      { browsers: { field: "chromium", expert: "firefox" } },
+    ));
+
+  test("firefox continues its files after a reload has closed an access handle on a full disk", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const disk = new ProfileDisk(environment, "expert");
+        const { field, expert } = await startCall(environment);
+        const scanPath = createRandomFile(environment, "scan.bin", SCAN_SIZE * 2);
+        await field.sendFile(scanPath);
+        await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
+        // Firefox tracks this stream like the worker's handles, which are open only at times.
+        await expert.page.evaluate(`navigator.storage.getDirectory().then(async (root) => {
+          globalThis.stream = await (await root.getFileHandle("open", { create: true })).createWritable();
+        })`);
+        await field.page.goto(BLANK_URL);
+        // The worker must be idle, or it would release its reserve.
+        await sleep(2000);
+        disk.fillSpace(0);
+        await expert.page.reload();
+        const sender = await CallPage.open(environment, "field");
+        await waitUntilHealthy({ field: sender, expert });
+        await expert.waitForText("This browser's storage is full");
+        disk.freeSpace();
+        const planPath = createRandomFile(environment, "plan.bin", 100_000);
+        await sender.waitForTransfer("scan.bin", "completed");
+        await expert.sendFile(planPath);
+        assert.equal(await sender.downloadDigest("plan.bin"), await computeDigest(planPath));
+        assert.equal(await evaluateWithFile(expert, DIGEST_EXPRESSION), await computeDigest(scanPath));
+        environment.appendLog("expert", `stored entries: ${(await listStoredFiles(expert)).join()}`);
       },
       { browsers: { field: "chromium", expert: "firefox" } },
     ));
