@@ -53,10 +53,11 @@ The same mechanism continues [a file that a suspended tab holds](bug-suspended-t
 
 **Cost.** One more lookup of a name for each opened entry. An overlay is never merged, and an earlier release cannot read it.
 
-**Test.** "firefox continues its files after a reload has closed an access handle on a full disk" holds a file open itself, so it does not depend on the
-worker's timing. It reads the file through the SDK, because in that environment Firefox did not even download a blob of one byte afterwards.
+**Test.** "firefox continues a file after a reload has closed its access handle on a full disk" in `web/test/browser/session-store.test.ts` keeps the handle
+open with an unflushed write. The same trigger in a whole call delivered files in both directions. Firefox's own downloads did not work in that run, not even for a
+blob of one byte.
 
 ## The redo log's replay had no guard
 
 Found by reading. The replay created entries without asking `SpaceReserve`, and its failure blocked every entry of the origin. It now requires free space,
-and blocks only the entries that are still lost.
+and blocks only the entries that are still lost. The same file has its test.

@@ -17,4 +17,4 @@ file's size again.
 **Cost.** The file waits for 2 to 3 s. It cannot be deleted until the first tab runs or closes. A tab that is stopped inside an IndexedDB transaction
 still blocks the second one, until the browser aborts that transaction.
 
-**Tests.** "saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts`, for both browsers, and `web/test/unit/extents.test.ts`.
+**Tests.** "saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts`, the late write in `session-store.test.ts`, and `web/test/unit/extents.test.ts`.

@@ -6,7 +6,6 @@ import { listDurableItems, removeDurableItem, updateDurableItem } from "../src/s
 import { getKeyValueStore, listKeys, trySetItem } from "../src/storage/key-value.js";
 
 const KEY_PREFIX = "galewright-call/";
-/** It equals the time for which the SDK keeps the unfinished files of a call. */
 const RETENTION_MS = 7 * 24 * 3_600_000;
 
 interface StoredRecord {

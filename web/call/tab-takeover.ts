@@ -7,6 +7,9 @@ const CHANNEL_NAME = "galewright-call/refused";
 /** In milliseconds since 1970. */
 const PAGE_LOAD_TIME: number = Date.now();
 
+/** A tab that has run the call did not take it with a bad link, so no hidden tab may resume it unasked. */
+let hasRunCall = false;
+
 interface Refusal extends Pick<Session, "role" | "sessionId"> {
   pageLoadTime: number;
 }
@@ -31,6 +34,7 @@ export async function waitUntilVisible(): Promise<void> {
 
 /** Tells the other tabs that this one has given up the call, because the nodes refuse its link. */
 export function announceRefusal({ role, sessionId }: Session): void {
+  if (hasRunCall) return;
   const channel = new BroadcastChannel(CHANNEL_NAME);
   channel.postMessage({ role, sessionId, pageLoadTime: PAGE_LOAD_TIME } satisfies Refusal);
   channel.close();
@@ -39,7 +43,8 @@ export function announceRefusal({ role, sessionId }: Session): void {
 /** Reloads this page if the tab that has replaced it is refused, and announces a refusal of this one. */
 export function watchRefusals(session: Session): void {
   let replacedTime = -Infinity;
-  session.on("status", ({ reason }: Status): void => {
+  session.on("status", ({ status, reason }: Status): void => {
+    hasRunCall ||= status === "healthy" || reason === "peer_absent";
     if (reason === "replaced") replacedTime = Date.now();
     if (reason === "unauthorized") announceRefusal(session);
   });

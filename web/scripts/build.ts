@@ -2,6 +2,7 @@
 // --quick omits the Brotli file, which takes 15 s. --keep-symbols keeps the names and line numbers of tracebacks.
 
 import { execFileSync } from "node:child_process";
+import { createHash } from "node:crypto";
 import { copyFileSync, existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { brotliCompressSync, brotliDecompressSync, constants, gunzipSync, gzipSync } from "node:zlib";
 import { build, type BuildOptions, type OnResolveResult, type PluginBuild } from "esbuild";
@@ -38,7 +39,10 @@ function buildModule(): Buffer {
   const linked = readFileSync("dist/engine.wasm");
   const module = process.argv.includes("--keep-symbols") ? linked : stripModule(linked);
   writeFileSync("dist/engine.wasm", module);
-  bundleOptions.define = { ENGINE_MODULE_SIZE: String(module.length) };
+  bundleOptions.define = {
+    ENGINE_MODULE_SIZE: String(module.length),
+    ENGINE_MODULE_DIGEST: JSON.stringify(createHash("sha256").update(module).digest("base64")),
+  };
   const compressed = gzipSync(module, { level: 9 });
   const summary = `engine.wasm has ${compressed.length} bytes gzipped, limit ${MAX_COMPRESSED_MODULE_SIZE}`;
   if (compressed.length > MAX_COMPRESSED_MODULE_SIZE) throw new Error(summary);

@@ -47,6 +47,7 @@ export interface Engine extends SignalingInputs, PathInputs, VideoInputs, AudioI
 export interface PageApi extends SignalingPageApi, VideoPageApi, FilePageApi, MessagePageApi {
   paths: PathCommands & ProxyMarked;
   compileEngine(): Promise<WebAssembly.Module>;
+  restartStorageWorker(): Promise<MessagePort>;
   saveFallbackState(state: VersionedState): void;
   statusChanged(status: Status): void;
   settingsChanged(settings: Settings): void;

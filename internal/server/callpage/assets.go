@@ -6,6 +6,7 @@ import (
 	"compress/gzip"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"io/fs"
 	"mime"
 	"net/http"
@@ -39,13 +40,16 @@ func newAssetHandler(assets fs.FS) assetHandler {
 	return handler
 }
 
-// loadRepresentations reads the compressed files that the build has made of name, and gzips it if there is no such file.
+// loadRepresentations reads the files that the build has made of name, and derives a missing gzip or identity coding.
 func loadRepresentations(assets fs.FS, name string) []representation {
 	var representations []representation
 	for _, candidate := range codingSuffixes {
 		content, err := fs.ReadFile(assets, name+candidate.suffix)
 		if err != nil && candidate.coding == "gzip" {
 			content, err = compressFile(assets, name)
+		} else if err != nil && candidate.coding == "" {
+			// A browser requests a range only without a coding.
+			content, err = decompressFile(assets, name+".gz")
 		}
 		if err == nil {
 			digest := sha256.Sum256(content)
@@ -68,6 +72,18 @@ func compressFile(assets fs.FS, name string) ([]byte, error) {
 	return compressed.Bytes(), err
 }
 
+func decompressFile(assets fs.FS, name string) ([]byte, error) {
+	content, err := fs.ReadFile(assets, name)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(content))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(reader)
+}
+
 func acceptsCoding(request *http.Request, coding string) bool {
 	for element := range strings.SplitSeq(request.Header.Get("Accept-Encoding"), ",") {
 		if name, weight, hasWeight := strings.Cut(element, ";"); strings.EqualFold(strings.TrimSpace(name), coding) {
@@ -88,7 +104,6 @@ func (h assetHandler) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		return
 	}
 	representations := load()
-	// The module is stored only compressed, and every browser accepts gzip.
 	selected := representations[len(representations)-1]
 	for _, candidate := range representations {
 		if candidate.coding != "" && acceptsCoding(request, candidate.coding) {

@@ -39,3 +39,11 @@ func TestUnchangedAssetIsNotSentAgain(t *testing.T) {
 	header.Set("Accept-Encoding", "gzip")
 	require.Equal(t, "gzip", requestAsset(t, "/engine.wasm", header).Body.String())
 }
+
+func TestRangeOfTheModuleIsUncompressed(t *testing.T) {
+	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/engine.wasm", nil), httptest.NewRecorder()
+	request.Header = http.Header{"Accept-Encoding": {"identity"}, "Range": {"bytes=1-3"}}
+	NewHandler().ServeHTTP(response, request)
+	require.Equal(t, http.StatusPartialContent, response.Code)
+	require.Equal(t, "asm", response.Body.String())
+}

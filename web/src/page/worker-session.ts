@@ -1,6 +1,7 @@
 import { expose, proxy, transfer, wrap, type Remote } from "comlink";
-import type { EngineConfig, PageApi } from "../engine-module.js";
-import { sleep, waitForWorker } from "../loading.js";
+import type { EngineConfig, PageApi, Setting } from "../engine-module.js";
+import { retryLoad, sleep, waitForWorker } from "../loading.js";
+import { createStorageWorker } from "../storage/crash-recovery.js";
 import { loadFallbackState, saveFallbackState } from "../storage/fallback-state.js";
 import { SessionFiles } from "../storage/session-files.js";
 import type { SendFileOptions } from "../storage/types.js";
@@ -30,7 +31,7 @@ import { WorkerWatchdog } from "./worker-watchdog.js";
 export class WorkerSession implements Session {
   // Bundlers recognize a worker only in exactly this form.
   private readonly engineWorker = new Worker(new URL("./engine-worker.js", import.meta.url), { type: "module" });
-  private readonly storageWorker = new Worker(new URL("./storage-worker.js", import.meta.url), { type: "module" });
+  private storageWorker: Worker = createStorageWorker();
   private readonly driver: Remote<EngineDriver> = wrap(this.engineWorker);
   private readonly state = new SessionState();
   private readonly watchdog = new WorkerWatchdog(this.driver.refreshStatus, this.state.setStatus.bind(this.state));
@@ -69,8 +70,7 @@ export class WorkerSession implements Session {
 
   /** Rejects with a LoadError if a worker has not loaded `loadTimeoutMs` after the engine, which is far larger. */
   async startEngine(config: EngineConfig, loadTimeoutMs: number): Promise<void> {
-    const { port1, port2: storagePort } = new MessageChannel();
-    this.storageWorker.postMessage(port1, [port1]);
+    const storagePort = this.connectStorageWorker();
     const { port1: workerPort, port2: workletPort } = new MessageChannel();
     this.audio.startWorklet(workerPort, config.maxAudioDelay).catch((error: unknown): void => {
       if (!this.closeError) this.failSession(`cannot load audio-worklet.js: ${String(error)}`);
@@ -189,14 +189,12 @@ export class WorkerSession implements Session {
     return this.files.sendFile(file, options);
   }
 
-  async setTransferPaused(transferId: string, paused: boolean): Promise<void> {
-    await this.files.waitForImportStart(transferId);
-    return this.awaitCall(this.driver.applyAction("pause_transfer", paused, transferId));
+  setTransferPaused(transferId: string, paused: boolean): Promise<void> {
+    return this.applyTransferAction("pause_transfer", paused, transferId);
   }
 
-  async cancelTransfer(transferId: string): Promise<void> {
-    await this.files.waitForImportStart(transferId);
-    return this.awaitCall(this.driver.applyAction("cancel_transfer", true, transferId));
+  cancelTransfer(transferId: string): Promise<void> {
+    return this.applyTransferAction("cancel_transfer", true, transferId);
   }
 
   openReceivedFile(transferId: string): Promise<File> {
@@ -214,6 +212,27 @@ export class WorkerSession implements Session {
 
   deleteStoredData(): Promise<void> {
     return this.files.deleteStoredData();
+  }
+
+  private connectStorageWorker(): MessagePort {
+    const { port1, port2 } = new MessageChannel();
+    this.storageWorker.postMessage(port1, [port1]);
+    return port2;
+  }
+
+  private async restartStorageWorker(loadTimeoutMs: number): Promise<MessagePort> {
+    this.storageWorker.terminate();
+    if (this.closeError) throw this.closeError;
+    this.storageWorker = createStorageWorker();
+    await this.watchWorker(this.storageWorker, "storage-worker.js", sleep(loadTimeoutMs));
+    const port = this.connectStorageWorker();
+    return transfer(port, [port]);
+  }
+
+  /** Posts the action before it returns, unless its file is still being recorded, so that no later call overtakes it. */
+  private applyTransferAction(setting: Setting, value: boolean, transferId: string): Promise<void> {
+    const applyAction = (): Promise<void> => this.awaitCall(this.driver.applyAction(setting, value, transferId));
+    return this.files.getImportStart(transferId)?.then(applyAction) ?? applyAction();
   }
 
   private async watchWorker(worker: Worker, fileName: string, loadTimeout: Promise<void>): Promise<void> {
@@ -277,6 +296,7 @@ export class WorkerSession implements Session {
       transferProgressed: state.setTransfer.bind(state),
       fetchToken: (): void => void this.fetchToken(),
       fetchUrls: (): void => void this.fetchUrls(),
+      restartStorageWorker: (): Promise<MessagePort> => retryLoad(this.restartStorageWorker.bind(this), Infinity),
       saveFallbackState: saveFallbackState.bind(undefined, this.storageKey),
       engineStopped: (): void => this.releaseResources("the session has ended"),
     };

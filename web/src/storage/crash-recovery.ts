@@ -6,8 +6,12 @@ import { cacheUntilFailure } from "./errors.js";
 import { deleteExpiredLogs, listLostEntries } from "./redo-log.js";
 import type { SessionStore } from "./session-store.js";
 
+export function createStorageWorker(): Worker {
+  return new Worker(new URL("./storage-worker.js", import.meta.url), { type: "module" });
+}
+
 async function replayInWorker(loadTimeoutMs: number): Promise<void> {
-  const worker = new Worker(new URL("./storage-worker.js", import.meta.url), { type: "module" });
+  const worker = createStorageWorker();
   const { port1, port2 } = new MessageChannel();
   const store = wrap<SessionStore>(port2);
   try {

@@ -56,7 +56,7 @@ export async function listOpenTimes(): Promise<Map<string, number>> {
   return times;
 }
 
-function readRecord(key: string): Promise<InstanceRecord | undefined> {
+export function readRecord(key: string): Promise<InstanceRecord | undefined> {
   return database.useConnection((connection: Connection): Promise<InstanceRecord | undefined> =>
     connection.get(TABLE, key),
   );
@@ -125,6 +125,11 @@ export class Instance {
     const instance = new Instance(denial, key, { ...applyNewerState(previous, fallback), startCount, openedAt });
     await instance.checkOwnership().catch(ignoreStorageFailure);
     return instance;
+  }
+
+  /** Continues the instance of `record` in another worker. The first check of ownership stores its claim again. */
+  static resumeInstance(key: string, record: InstanceRecord): Instance {
+    return new Instance(undefined, key, record);
   }
 
   /** Returns why the claim cannot be stored, if it cannot. The instance must then not touch any file. */

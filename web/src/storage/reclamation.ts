@@ -12,22 +12,24 @@ import {
   getTakeoverLockName,
   isSessionOpen,
   openSessionDirectory,
-  readEntry,
   removeSessionDirectory,
   STORAGE_NAME,
 } from "./layout.js";
 import { listOverlaidEntries } from "./overlay.js";
-import { removeEntry, removeWithLogs } from "./redo-log.js";
+import { hasLoggedEntries, removeEntry, removeWithLogs } from "./redo-log.js";
 import type { StoredSessionId } from "./types.js";
 
-/** How long the unfinished transfers of an unused session are kept. The other peer may keep that session alive. */
+/** How long the record of an unused session without files is kept. */
 export const IDLE_RETENTION_MS = 7 * 24 * 3_600_000;
 
 /** Waits until no tab runs the session, then deletes its partly received files and its copies of outgoing files. */
 export async function deleteUnfinishedTransfers(id: StoredSessionId): Promise<void> {
   const key = formatKey(id);
   await runUnderLock(getLockName(key), (): void => undefined);
-  await removeIfIdle(key, Infinity);
+  await runIfClosed(key, async (directory: FileSystemDirectoryHandle | undefined): Promise<void> => {
+    if (!directory) return;
+    for (const name of (await classifyEntries(directory)).unfinishedNames) await removeEntry(directory, name);
+  });
   broadcastChange("changed");
 }
 
@@ -45,25 +47,27 @@ async function removeSession(key: string): Promise<void> {
   await removeWithLogs(key, "", (): Promise<void> => removeSessionDirectory(key));
 }
 
-/** Removes the unfinished transfers of `key`, unless it is open or was written after `cutoffTime`. */
-async function removeIfIdle(key: string, cutoffTime: number, onEmpty?: (key: string) => Promise<void>): Promise<void> {
-  await runUnderLock(getTakeoverLockName(key), async (): Promise<void> => {
-    if (await isSessionOpen(key)) return;
-    const directory = await ignoreMissing(openSessionDirectory(key));
-    if (!directory) return onEmpty?.(key);
-    const { receivedIds, unfinishedNames } = await classifyEntries(directory);
-    for (const name of unfinishedNames) {
-      if (((await readEntry(directory, name))?.lastModified ?? 0) > cutoffTime) return;
-    }
-    for (const name of unfinishedNames) await removeEntry(directory, name);
-    if (receivedIds.length === 0) await onEmpty?.(key);
+/** Runs `use` with the directory of `key`, unless an instance runs. None can start meanwhile. */
+function runIfClosed(
+  key: string,
+  use: (directory: FileSystemDirectoryHandle | undefined) => Promise<void>,
+): Promise<void> {
+  return runUnderLock(getTakeoverLockName(key), async (): Promise<void> => {
+    if (!(await isSessionOpen(key))) await use(await ignoreMissing(openSessionDirectory(key)));
   });
 }
 
-/** Removes everything but the received files of each session that has not been used for `retentionMs`. */
+/**
+ * Removes each session that has no file and has not been used for `retentionMs`. Age deletes no file, because the other
+ * peer can keep a session alive.
+ */
 export async function removeIdleSessions(retentionMs: number): Promise<void> {
   const cutoffTime = Date.now() - retentionMs;
   for (const [key, openedAt] of await listOpenTimes()) {
-    if (openedAt <= cutoffTime) await removeIfIdle(key, cutoffTime, removeSession);
+    if (openedAt > cutoffTime) continue;
+    await runIfClosed(key, async (directory: FileSystemDirectoryHandle | undefined): Promise<void> => {
+      if (await hasLoggedEntries(key)) return;
+      if (!directory || (await Array.fromAsync(directory.keys())).length === 0) await removeSession(key);
+    });
   }
 }

@@ -2,7 +2,7 @@
 // but a file can still be read and overwritten.
 
 import { findFileDenial } from "./availability.js";
-import { ignoreMissing } from "./errors.js";
+import { cacheUntilFailure, ignoreMissing } from "./errors.js";
 import { readEntry, STORAGE_NAME } from "./layout.js";
 import { useSyncHandle, writeFully } from "./sync-handle.js";
 
@@ -22,11 +22,17 @@ export interface InstanceRecord extends VersionedState {
 }
 
 const DIRECTORY_NAME = `${STORAGE_NAME}-records`;
+/** Any session allocates this file, for a later one that finds storage already full. No key equals its name. */
+const SPARE_NAME = "spare";
 /** A file holds a SHA-256 of the rest, a line of JSON with the record's scalars, the state, and padding. */
 const DIGEST_SIZE = 32;
 const LINE_FEED = 10;
 /** Lets the state grow while storage is full. */
 const PADDING_SIZE = 4096;
+
+interface SpareRecord extends InstanceRecord {
+  key?: string;
+}
 
 async function openDirectory(create: boolean): Promise<FileSystemDirectoryHandle | undefined> {
   if (await findFileDenial()) return undefined;
@@ -37,7 +43,7 @@ async function computeDigest(data: Uint8Array<ArrayBuffer>): Promise<Uint8Array>
   return new Uint8Array(await crypto.subtle.digest("SHA-256", data));
 }
 
-async function encodeRecord({ state, ...scalars }: InstanceRecord): Promise<Uint8Array> {
+async function encodeRecord({ state, ...scalars }: SpareRecord): Promise<Uint8Array> {
   const header = new TextEncoder().encode(`${JSON.stringify({ ...scalars, stateSize: state.length })}\n`);
   const data = new Uint8Array(DIGEST_SIZE + header.length + state.length);
   data.set(header, DIGEST_SIZE);
@@ -46,7 +52,7 @@ async function encodeRecord({ state, ...scalars }: InstanceRecord): Promise<Uint
   return data;
 }
 
-async function decodeRecord(data: Uint8Array<ArrayBuffer>): Promise<InstanceRecord> {
+async function decodeRecord(data: Uint8Array<ArrayBuffer>): Promise<SpareRecord> {
   const stateOffset = data.indexOf(LINE_FEED, DIGEST_SIZE) + 1;
   const header = new TextDecoder().decode(data.subarray(DIGEST_SIZE, stateOffset));
   const { stateSize, ...scalars } = JSON.parse(header) as Omit<InstanceRecord, "state"> & { stateSize: number };
@@ -55,21 +61,33 @@ async function decodeRecord(data: Uint8Array<ArrayBuffer>): Promise<InstanceReco
   return { ...scalars, state: data.slice(stateOffset, stateOffset + stateSize) };
 }
 
-/** Returns undefined if there is no copy, and rejects if it is damaged. */
-export async function loadRecordCopy(key: string): Promise<InstanceRecord | undefined> {
+async function readRecordFile(name: string): Promise<SpareRecord | undefined> {
   const directory = await openDirectory(false);
-  const file = directory && (await readEntry(directory, key));
+  const file = directory && (await readEntry(directory, name));
   return file?.size ? decodeRecord(new Uint8Array(await file.arrayBuffer())) : undefined;
 }
 
-/** It runs only in a worker, and its calls must not overlap. A lack of space leaves the previous copy intact. */
-export async function saveRecordCopy(key: string, record: InstanceRecord): Promise<void> {
-  // Firefox reads IndexedDB on a full disk, and does not tolerate an access to OPFS there.
-  if (navigator.userAgent.includes("Firefox/")) return;
-  const [data, directory] = await Promise.all([encodeRecord(record), openDirectory(true)]);
+async function readSpareRecord(expectedKey: string): Promise<InstanceRecord | undefined> {
+  // An unused spare file holds zeros, which do not decode.
+  const spare = await readRecordFile(SPARE_NAME).catch((): undefined => undefined);
+  if (!spare) return undefined;
+  const { key, ...record } = spare;
+  return key === expectedKey ? record : undefined;
+}
+
+/** Returns undefined if there is no copy, and rejects if it is damaged. */
+export async function loadRecordCopy(key: string): Promise<InstanceRecord | undefined> {
+  const spare = await readSpareRecord(key);
+  if (!spare) return readRecordFile(key);
+  const own = await readRecordFile(key).catch((): undefined => undefined);
+  return own && (own.stateVersion ?? 0) >= (spare.stateVersion ?? 0) ? own : spare;
+}
+
+async function writeRecordFile(name: string, data: Uint8Array): Promise<void> {
+  const directory = await openDirectory(true);
   if (!directory) return;
   await useSyncHandle(
-    await directory.getFileHandle(key, { create: true }),
+    await directory.getFileHandle(name, { create: true }),
     (handle: FileSystemSyncAccessHandle): void => {
       const size = handle.getSize();
       try {
@@ -84,7 +102,23 @@ export async function saveRecordCopy(key: string, record: InstanceRecord): Promi
   );
 }
 
+const allocateSpareFile = cacheUntilFailure((): Promise<void> => writeRecordFile(SPARE_NAME, new Uint8Array()));
+
+/** It runs only in a worker, and its calls must not overlap. A lack of space leaves the previous copy intact. */
+export async function saveRecordCopy(key: string, record: InstanceRecord): Promise<void> {
+  // Firefox reads IndexedDB on a full disk, and does not tolerate an access to OPFS there.
+  if (navigator.userAgent.includes("Firefox/")) return;
+  try {
+    await writeRecordFile(key, await encodeRecord(record));
+  } catch {
+    return writeRecordFile(SPARE_NAME, await encodeRecord({ ...record, key }));
+  }
+  await Promise.allSettled([allocateSpareFile()]);
+}
+
 export async function removeRecordCopy(key: string): Promise<void> {
   const directory = await openDirectory(false);
-  if (directory) await ignoreMissing(directory.removeEntry(key));
+  if (!directory) return;
+  if (await readSpareRecord(key)) await ignoreMissing(directory.removeEntry(SPARE_NAME));
+  await ignoreMissing(directory.removeEntry(key));
 }

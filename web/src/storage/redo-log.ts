@@ -89,6 +89,11 @@ async function listEntries(): Promise<LoggedEntry[]> {
   return (await database.useConnection(readEntries).catch(ignoreDenial)) ?? [];
 }
 
+/** After a power loss, such an entry may exist only in the log. */
+export async function hasLoggedEntries(key: string): Promise<boolean> {
+  return (await listEntries()).some(({ path }: LoggedEntry): boolean => path[0] === key);
+}
+
 async function openEntry([key, name]: EntryPath, create: boolean): Promise<FileSystemFileHandle> {
   return (await openSessionDirectory(key, create)).getFileHandle(name, { create });
 }

@@ -86,6 +86,7 @@ export class SessionFiles {
       await recording;
       // Its reactions run after this function has passed the file on.
       start.resolve();
+      void start.promise.then((): boolean => this.importStarts.delete(id));
       const {
         mimeType = file.type,
         directory = file.webkitRelativePath.replace(/\/?[^/]*$/, ""),
@@ -105,9 +106,9 @@ export class SessionFiles {
     return id;
   }
 
-  /** Resolves once the engine can apply an action to the transfer. */
-  async waitForImportStart(transferId: string): Promise<void> {
-    await this.importStarts.get(transferId);
+  /** The result resolves once the engine can apply an action to the transfer. It is undefined if the engine can now. */
+  getImportStart(transferId: string): Promise<void> | undefined {
+    return this.importStarts.get(transferId);
   }
 
   openReceivedFile(transferId: string): Promise<File> {

@@ -65,6 +65,31 @@ export class SessionStore {
       if (!(await findLockDenial())) await this.stealLock(getLockName(key));
       this.instance = await Instance.takeOver(key, fallback);
     });
+    await this.startInstance();
+    return this.instance.record;
+  }
+
+  /** Replaces openSession in the successor of a blocked worker. It takes the session from no newer instance. */
+  async resumeSession(key: string, record: InstanceRecord): Promise<void> {
+    this.key = key;
+    this.instance = Instance.resumeInstance(key, record);
+    await runUnderLock(getTakeoverLockName(key), (): Promise<void> =>
+      this.instance
+        .checkOwnership()
+        .catch(ignoreStorageFailure)
+        .then(
+          (): Promise<void> => this.stealLock(getLockName(key)),
+          (): void => this.replacement.resolve(),
+        ),
+    );
+    await this.startInstance();
+  }
+
+  answerPing(): true {
+    return true;
+  }
+
+  private async startInstance(): Promise<void> {
     this.opener = new EntryOpener(this.instance);
     this.instance.onStorageCleared = (): void => this.abandonHandles();
     this.denial = this.instance.getDenial() ?? (await findFileDenial());
@@ -81,7 +106,6 @@ export class SessionStore {
       (): void => void this.instance.saveRecord().catch(logFailure("record the time of use")),
       USE_TIME_INTERVAL_MS,
     );
-    return this.instance.record;
   }
 
   /** Resolves when another tab opens the session, online or not. */

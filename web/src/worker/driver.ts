@@ -1,4 +1,4 @@
-import { proxy, wrap, type ProxyMarked, type Remote } from "comlink";
+import { proxy, type ProxyMarked, type Remote } from "comlink";
 import { LinkSet } from "../carrier/link-set.js";
 import { formatNodeUrl } from "../doctor/endpoints.js";
 import { WorkerAudio } from "../media/audio-worker.js";
@@ -6,13 +6,13 @@ import { WorkerVideo } from "../media/worker-video.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
 import { ignoreStorageFailure } from "../storage/errors.js";
 import type { InstanceRecord, VersionedState } from "../storage/instance.js";
-import type { SessionStore } from "../storage/session-store.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type { Statistics, UplinkCost } from "../types.js";
 import { formatSubprotocols, selectEarlyUrl } from "./early-hello.js";
 import { EngineLoop, loadEngineModule } from "./engine-loop.js";
 import { WorkerHost } from "./host.js";
 import { StateWriter } from "./state-writer.js";
+import { StoreSupervisor } from "./store-supervisor.js";
 
 export interface DriverOptions {
   config: EngineConfig;
@@ -37,10 +37,10 @@ export class EngineDriver {
   }
 
   async startEngine(options: DriverOptions): Promise<void> {
-    const store = wrap<SessionStore>(options.storagePort);
+    const storage = new StoreSupervisor(options.storagePort, options.storageKey, this.page.restartStorageWorker);
     let stateVersion = 0;
     this.stateWriter = new StateWriter((state: Uint8Array): Promise<void> =>
-      this.writeState(store, { state, stateVersion: ++stateVersion }),
+      this.writeState(storage, { state, stateVersion: ++stateVersion }),
     );
     const { enterEngine, page, links } = this;
     this.audio = proxy(new WorkerAudio(enterEngine, options.workletPort));
@@ -52,7 +52,7 @@ export class EngineDriver {
     const firstUrl = selectEarlyUrl(urls);
     const instanceId = crypto.getRandomValues(new Uint8Array(8));
     const beginJoin = async (): Promise<InstanceRecord> => {
-      const opened = await store.openSession(options.storageKey, options.fallbackState);
+      const opened = await storage.openSession(options.fallbackState);
       stateVersion = opened.stateVersion ?? 0;
       const subprotocols = formatSubprotocols(token, instanceId, opened);
       if (firstUrl) host.dialEarly(formatNodeUrl(firstUrl, "ws", "/v1/session"), subprotocols);
@@ -60,14 +60,14 @@ export class EngineDriver {
     };
     const [createEngine, record] = await Promise.all([page.compileEngine().then(loadEngineModule), beginJoin()]);
     this.loop = new EngineLoop(
-      await createEngine({ ...options.config, ...record, firstUrl, instanceId }, host, store),
+      await createEngine({ ...options.config, ...record, firstUrl, instanceId }, host, storage.store),
       links.incoming,
     );
     this.audio.startReceivingBlocks();
     self.addEventListener("rtctransform", (event: Event): void =>
       links.attachTransformer((event as RTCTransformEvent).transformer),
     );
-    void store.waitForReplacement().then((): void => this.enterEngine().storeReplaced());
+    void storage.waitForTakeover().then((): void => this.enterEngine().storeReplaced());
     this.loop.advanceEngine();
     // The page takes an import that the engine has not reported for an interrupted one.
     await host.waitForTransferReports();
@@ -129,8 +129,8 @@ export class EngineDriver {
     this.enterEngine().pathFailed(pathId, cause);
   }
 
-  private async writeState(store: Remote<SessionStore>, state: VersionedState): Promise<void> {
-    const isStored = await store.saveState(state).catch(ignoreStorageFailure);
+  private async writeState(storage: StoreSupervisor, state: VersionedState): Promise<void> {
+    const isStored = await storage.saveState(state).catch(ignoreStorageFailure);
     if (!isStored) await this.page.saveFallbackState(state);
   }
 

@@ -121,37 +121,6 @@ void describe("durability", PARALLEL, (): void => {
       { browsers: { field: "chromium", expert: "firefox" } },
     ));
 
-  test("firefox continues its files after a reload has closed an access handle on a full disk", (): Promise<void> =>
-    Environment.run(
-      async (environment: Environment): Promise<void> => {
-        const disk = new ProfileDisk(environment, "expert");
-        const { field, expert } = await startCall(environment);
-        const scanPath = createRandomFile(environment, "scan.bin", SCAN_SIZE * 2);
-        await field.sendFile(scanPath);
-        await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
-        // Firefox tracks this stream like the worker's handles, which are open only at times.
-        await expert.page.evaluate(`navigator.storage.getDirectory().then(async (root) => {
-          globalThis.stream = await (await root.getFileHandle("open", { create: true })).createWritable();
-        })`);
-        await field.page.goto(BLANK_URL);
-        // The worker must be idle, or it would release its reserve.
-        await sleep(2000);
-        disk.fillSpace(0);
-        await expert.page.reload();
-        const sender = await CallPage.open(environment, "field");
-        await waitUntilHealthy({ field: sender, expert });
-        await expert.waitForText("This browser's storage is full");
-        disk.freeSpace();
-        const planPath = createRandomFile(environment, "plan.bin", 100_000);
-        await sender.waitForTransfer("scan.bin", "completed");
-        await expert.sendFile(planPath);
-        assert.equal(await sender.downloadDigest("plan.bin"), await computeDigest(planPath));
-        assert.equal(await evaluateWithFile(expert, DIGEST_EXPRESSION), await computeDigest(scanPath));
-        environment.appendLog("expert", `stored entries: ${(await listStoredFiles(expert)).join()}`);
-      },
-      { browsers: { field: "chromium", expert: "firefox" } },
-    ));
-
   test("a call and its files continue after the receiver's site data is cleared", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const { field, expert } = await startCall(environment);

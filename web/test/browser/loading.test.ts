@@ -10,12 +10,15 @@ const PROXY_PORT = 8082;
 
 /** A change of address resets a connection or leaves it silent. Either follows the first 100 bytes of the body. */
 type Fault = "reset" | "stall" | "outdated";
+/** Resets every connection after this many bytes, of about 1,000,000 in the compressed engine. */
+type SizeLimit = number;
 
 /** Forwards to the page's server, and applies the next of a path's faults to each GET. */
 const PROXY_SCRIPT = `const faults = JSON.parse(process.argv[1]);
 http.createServer(({ url, method, headers }, response) => {
   http.request({ port: 8080, host: "127.0.0.1", path: url, method, headers }, async (upstream) => {
-    const fault = method === "GET" && faults[url.slice(1).split("?")[0]]?.shift();
+    const pathFaults = method === "GET" && faults[url.slice(1).split("?")[0]];
+    const fault = pathFaults?.shift?.();
     const body = Buffer.concat(await upstream.toArray());
     if (fault === "outdated") {
       const script = zlib.gunzipSync(body).toString().replace("API_LEVEL", "OTHER_NAME");
@@ -23,6 +26,8 @@ http.createServer(({ url, method, headers }, response) => {
     }
     response.writeHead(upstream.statusCode, upstream.headers);
     if (fault) response.write(body.subarray(0, 100), () => fault === "reset" && response.destroy());
+    else if (typeof pathFaults === "number" && body.length > pathFaults)
+      response.write(body.subarray(0, pathFaults), () => setTimeout(() => response.destroy(), 200));
     else response.end(body);
   }).end();
 }).listen(${PROXY_PORT}, "127.0.0.1", () => console.log(JSON.stringify({ name: "ready", value: "" })))`;
@@ -37,7 +42,7 @@ const SCENARIOS: ["chromium" | "firefox", Record<string, Fault[]>][] = [
 ];
 
 /** Returns the technician's link through the proxy. */
-async function startProxy(environment: Environment, faults: Record<string, Fault[]>): Promise<string> {
+async function startProxy(environment: Environment, faults: Record<string, Fault[] | SizeLimit>): Promise<string> {
   const command = [process.execPath, "-e", PROXY_SCRIPT, JSON.stringify(faults)];
   await environment.network.startProcess("field", command).waitForEvent("ready");
   return formatLink(environment, environment.issueToken("field")).replace("8080", String(PROXY_PORT));
@@ -58,6 +63,21 @@ void describe("loading", PARALLEL, (): void => {
       },
       { browsers: { field: "chromium" } },
     ));
+
+  for (const browser of ["chromium", "firefox"] as const) {
+    test(`${browser} loads the engine although no connection lasts for its whole download`, (): Promise<void> =>
+      Environment.run(
+        async (environment: Environment): Promise<void> => {
+          const field = await CallPage.open(
+            environment,
+            "field",
+            await startProxy(environment, { "engine.wasm": 600_000 }),
+          );
+          await field.waitForText("Waiting for the expert");
+        },
+        { browsers: { field: browser } },
+      ));
+  }
 
   for (const [browser, faults] of SCENARIOS) {
     test(`${browser} starts a call with sound after ${JSON.stringify(faults)}`, (): Promise<void> =>

@@ -53,36 +53,30 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       assert.equal(await secondTab.downloadDigest("scan.bin"), await computeDigest(path));
     }, CHROMIUM));
 
-  for (const browser of ["chromium", "firefox"] as const) {
-    test(`a second tab of ${browser} saves a file that a suspended tab still holds open`, (): Promise<void> =>
-      Environment.run(
-        async (environment: Environment): Promise<void> => {
-          const { field, expert } = await startCall(environment);
-          // The file must still be unfinished at the navigation. This size takes the link 10 s.
-          const path = createRandomFile(environment, "scan.bin", 12_000_000);
-          await field.sendFile(path);
-          await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
-          await expert.page.goto(BLANK_URL);
-          const name =
-            (await listStoredFiles(expert)).find((stored: string): boolean => stored.endsWith(".data")) ?? "";
-          // This stream stands for the access handle of a worker whose process is stopped.
-          await waitForExpression(
-            expert.page,
-            `navigator.storage.getDirectory().then(async (root) => {
+  test("a second tab saves a file that a suspended tab still holds open", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const { field, expert } = await startCall(environment);
+      // The file must still be unfinished at the navigation. This size takes the link 10 s.
+      const path = createRandomFile(environment, "scan.bin", 12_000_000);
+      await field.sendFile(path);
+      await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
+      await expert.page.goto(BLANK_URL);
+      const name = (await listStoredFiles(expert)).find((stored: string): boolean => stored.endsWith(".data")) ?? "";
+      // This stream stands for the access handle of a worker whose process is stopped.
+      await waitForExpression(
+        expert.page,
+        `navigator.storage.getDirectory().then(async (root) => {
           const top = await root.getDirectoryHandle("galewright-v1");
           const directory = await top.getDirectoryHandle("expert.${environment.sessionId}");
           globalThis.stream = await (await directory.getFileHandle("${name}")).createWritable();
           return true;
         }).catch(() => false)`,
-          );
-          const secondTab = await CallPage.open(environment, "expert");
-          await field.waitForTransfer("scan.bin", "completed");
-          assert.ok((await listStoredFiles(secondTab)).includes(`${name}.overlay`));
-          assert.equal(await secondTab.downloadDigest("scan.bin"), await computeDigest(path));
-        },
-        { browsers: { field: "chromium", expert: browser } },
-      ));
-  }
+      );
+      const secondTab = await CallPage.open(environment, "expert");
+      await field.waitForTransfer("scan.bin", "completed");
+      assert.ok((await listStoredFiles(secondTab)).includes(`${name}.overlay`));
+      assert.equal(await secondTab.downloadDigest("scan.bin"), await computeDigest(path));
+    }, CHROMIUM));
 
   test("a chat message that waited for the page is shown although its storage is slow", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {

@@ -17,7 +17,7 @@ import {
 } from "../support/call.js";
 import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
-import { connectSdkPage, waitForReason } from "../support/sdk-page.js";
+import { connectSdkPage, waitForExpression, waitForReason } from "../support/sdk-page.js";
 
 /**
  * What version 0.1 stored in both browsers of the session "upgrade": finished.bin is received, 1,114,112 bytes of
@@ -227,7 +227,7 @@ describe("browser storage", PARALLEL, (): void => {
       );
     }));
 
-  test("retention removes only the unfinished files of a closed and idle session", (): Promise<void> =>
+  test("retention removes no file, and only the record of a closed and idle session without files", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {
         environment.sessionId = "upgrade";
@@ -239,7 +239,16 @@ describe("browser storage", PARALLEL, (): void => {
         await page.goto(`${BLANK_URL}?closed`);
         await page.waitForFunction("navigator.locks.query().then(({ held }) => held.length === 0)");
         assert.equal(await countFilesAfter(3_600_000), 4);
-        assert.equal(await countFilesAfter(0), 2);
+        assert.equal(await countFilesAfter(0), 4);
+        const listKeysAfter = (retentionMs: number): Promise<unknown> =>
+          page.evaluate(`removeIdleSessions(${retentionMs}).then(listOpenTimes).then((times) => [...times.keys()])`);
+        environment.sessionId = "empty";
+        const empty = await connectSdkPage(environment, "expert");
+        assert.deepEqual(await listKeysAfter(0), ["expert.empty", "expert.upgrade"]);
+        await empty.close();
+        await waitForExpression(page, "navigator.locks.query().then(({ held }) => held.length === 0)");
+        assert.deepEqual(await listKeysAfter(3_600_000), ["expert.empty", "expert.upgrade"]);
+        assert.deepEqual(await listKeysAfter(0), ["expert.upgrade"]);
       },
       { withoutNodes: true },
     ));

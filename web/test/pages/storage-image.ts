@@ -1,6 +1,7 @@
 // Reads and replaces all of the SDK's browser storage, without a session.
 
 import { deleteDB, openDB, type IDBPDatabase } from "idb";
+import * as instance from "../../src/storage/instance.js";
 import * as reclamation from "../../src/storage/reclamation.js";
 import * as redoLog from "../../src/storage/redo-log.js";
 
@@ -13,6 +14,7 @@ export interface StorageImage {
 
 declare global {
   var removeIdleSessions: typeof reclamation.removeIdleSessions;
+  var listOpenTimes: typeof instance.listOpenTimes;
   var deleteExpiredLogs: typeof redoLog.deleteExpiredLogs;
   var countLoggedFlushes: () => Promise<number>;
   var restoreStorage: (image: StorageImage) => Promise<void>;
@@ -31,6 +33,7 @@ async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
 }
 
 globalThis.removeIdleSessions = reclamation.removeIdleSessions;
+globalThis.listOpenTimes = instance.listOpenTimes;
 globalThis.deleteExpiredLogs = redoLog.deleteExpiredLogs;
 globalThis.countLoggedFlushes = async (): Promise<number> =>
   (await openDB(`${STORAGE_NAME}-redo-log`)).count("flushes");

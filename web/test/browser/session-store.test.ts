@@ -1,0 +1,117 @@
+// The storage worker without an engine, which lets a test place each fault exactly.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "puppeteer-core";
+import { BLANK_URL, bundlePageScript, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
+import { expectFailure } from "../support/known-issue.js";
+import { ProfileDisk } from "../support/profile-disk.js";
+import { waitForExpression } from "../support/sdk-page.js";
+
+const CHROMIUM = { browsers: { expert: "chromium" }, withoutNodes: true } as const;
+const DATA_NAME = "0000000000000001.data";
+const FILE_ID = JSON.stringify({ role: "expert", sessionId: "store", transferId: "1" });
+const DIRECTORY_EXPRESSION = `navigator.storage.getDirectory()
+  .then((root) => root.getDirectoryHandle("galewright-v1")).then((top) => top.getDirectoryHandle("expert.store"))`;
+
+async function openStore(page: Page): Promise<Page> {
+  await page.evaluate(bundlePageScript("store"));
+  await page.evaluate("openStore()");
+  return page;
+}
+
+/** Repeats a failed operation, as the engine does. */
+function retryOperation(page: Page, expression: string): Promise<void> {
+  return waitForExpression(page, `${expression}.then(() => true, (error) => console.log(String(error)))`);
+}
+
+async function openWithSavedPart(environment: Environment): Promise<Page> {
+  const page = await openStore(await environment.openTab("expert", BLANK_URL));
+  await page.evaluate(`saveText("${DATA_NAME}", 0, "first ")`);
+  return page;
+}
+
+async function checkCompletion(page: Page): Promise<void> {
+  await retryOperation(page, `saveText("${DATA_NAME}", 13, "third")`);
+  await page.evaluate(`saveText("${DATA_NAME}", 6, "second ")`);
+  await page.reload();
+  await retryOperation(await openStore(page), `readText("${DATA_NAME}")`);
+  assert.equal(await page.evaluate(`readText("${DATA_NAME}")`), "first second third");
+  await page.evaluate(`saveText("0000000000000001.published", 0, '{"size":18}')`);
+  const text = await page.evaluate(
+    `import("./index.js").then(async (sdk) => (await sdk.openStoredFile(${FILE_ID})).text())`,
+  );
+  assert.equal(text, "first second third");
+}
+
+/** Has the effect of a power loss before the writeback of Chromium's index. */
+async function eraseEntryName(page: Page): Promise<void> {
+  await page.reload();
+  await retryOperation(page, `${DIRECTORY_EXPRESSION}.then((directory) => directory.removeEntry("${DATA_NAME}"))`);
+  await openStore(page);
+}
+
+void describe("the storage worker", PARALLEL, (): void => {
+  test("firefox continues a file after a reload has closed its access handle on a full disk", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const disk = new ProfileDisk(environment, "expert");
+        const page = await openWithSavedPart(environment);
+        // An unflushed write keeps the handle open.
+        await page.evaluate(`store.writeFile("${DATA_NAME}", 6, new Uint8Array(3))`);
+        disk.fillSpace(0);
+        await page.reload();
+        // Firefox closes the handles of the previous page asynchronously.
+        await sleep(1000);
+        disk.freeSpace();
+        await checkCompletion(await openStore(page));
+      },
+      { browsers: { expert: "firefox" }, withoutNodes: true },
+    ));
+
+  test("a late write of a suspended tab changes no saved chunk, and deleting the file leaves nothing", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const suspended = await openWithSavedPart(environment);
+      await suspended.reload();
+      await retryOperation(
+        suspended,
+        `${DIRECTORY_EXPRESSION}.then(async (directory) => {
+        globalThis.stream = await (await directory.getFileHandle("${DATA_NAME}")).createWritable({ keepExistingData: true });
+      })`,
+      );
+      const page = await openStore(await environment.openTab("expert", BLANK_URL));
+      await checkCompletion(page);
+      await suspended.evaluate('stream.write({ type: "write", position: 6, data: "late" }).then(() => stream.close())');
+      await retryOperation(page, `readText("${DATA_NAME}")`);
+      assert.equal(await page.evaluate(`readText("${DATA_NAME}")`), "first second third");
+      await page.reload();
+      await retryOperation(page, `import("./index.js").then((sdk) => sdk.deleteStoredFile(${FILE_ID}))`);
+      assert.deepEqual(await page.evaluate("listStorage()"), []);
+    }, CHROMIUM));
+
+  test("a replay without free space blocks only the lost entry, until there is space", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithSavedPart(environment);
+      await page.evaluate('saveText("0000000000000002.data", 0, "other")');
+      await eraseEntryName(page);
+      const [devTools, { origin }] = [await page.createCDPSession(), new URL(PAGE_URL)];
+      await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
+      await retryOperation(page, 'readText("0000000000000002.data")');
+      assert.equal(await page.evaluate(`readText("${DATA_NAME}").catch(({ name }) => name)`), "QuotaExceededError");
+      await devTools.send("Storage.overrideQuotaForOrigin", { origin });
+      await retryOperation(page, `readText("${DATA_NAME}")`);
+      assert.equal(await page.evaluate(`readText("${DATA_NAME}")`), "first ");
+    }, CHROMIUM));
+
+  test("a saved chunk survives a power loss after its redo log has expired, but before the writeback", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithSavedPart(environment);
+      await page.evaluate("deleteExpiredLogs(-Infinity)");
+      await eraseEntryName(page);
+      const text = await page.evaluate(`readText("${DATA_NAME}").catch(({ name }) => name)`);
+      await expectFailure("the entry reads as NotFoundError", (): void =>
+        assert.equal(text, "first ", `the entry reads as ${String(text)}`),
+      );
+    }, CHROMIUM));
+});

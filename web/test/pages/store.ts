@@ -1,0 +1,28 @@
+// Lets a test call the storage worker as the engine does.
+
+import { wrap, type Remote } from "comlink";
+import type { SessionStore } from "../../src/storage/session-store.js";
+
+declare global {
+  var store: Remote<SessionStore>;
+  var openStore: () => Promise<void>;
+  /** Writes and flushes. */
+  var saveText: (name: string, offset: number, text: string) => Promise<void>;
+  var readText: (name: string) => Promise<string>;
+}
+
+globalThis.openStore = async (): Promise<void> => {
+  const { port1, port2 } = new MessageChannel();
+  const worker = new Worker("storage-worker.js", { type: "module" });
+  worker.postMessage(port1, [port1]);
+  Object.assign(globalThis, { worker, store: wrap(port2) });
+  await store.openSession("expert.store", undefined);
+};
+
+globalThis.saveText = async (name: string, offset: number, text: string): Promise<void> => {
+  await store.writeFile(name, offset, new TextEncoder().encode(text));
+  await store.flushFile(name);
+};
+
+globalThis.readText = async (name: string): Promise<string> =>
+  new TextDecoder().decode(await store.readFile(name, 0, new Uint8Array(100)));
