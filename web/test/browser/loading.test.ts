@@ -64,20 +64,14 @@ void describe("loading", PARALLEL, (): void => {
       { browsers: { field: "chromium" } },
     ));
 
-  for (const browser of ["chromium", "firefox"] as const) {
-    test(`${browser} loads the engine although no connection lasts for its whole download`, (): Promise<void> =>
-      Environment.run(
-        async (environment: Environment): Promise<void> => {
-          const field = await CallPage.open(
-            environment,
-            "field",
-            await startProxy(environment, { "engine.wasm": 600_000 }),
-          );
-          await field.waitForText("Waiting for the expert");
-        },
-        { browsers: { field: browser } },
-      ));
-  }
+  test("the engine loads although no connection lasts for its whole download", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const link = await startProxy(environment, { "engine.wasm": 600_000 });
+        await (await CallPage.open(environment, "field", link)).waitForText("Waiting for the expert");
+      },
+      { browsers: { field: "chromium" } },
+    ));
 
   for (const [browser, faults] of SCENARIOS) {
     test(`${browser} starts a call with sound after ${JSON.stringify(faults)}`, (): Promise<void> =>

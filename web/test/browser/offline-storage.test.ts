@@ -54,15 +54,16 @@ void describe("storage without a node", PARALLEL, (): void => {
   test("storage works again after the site's data is cleared under a file that is being closed", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const page = await connectSdkPage(environment, "field");
+      await page.evaluate(
+        'void ((globalThis.channel = new BroadcastChannel("closing")).onmessage = () => (globalThis.isClosing = true))',
+      );
       // The loop stands for the close, which never returns.
       await findStorageWorker(page).evaluate(`FileSystemSyncAccessHandle.prototype.close = () => {
         new BroadcastChannel("closing").postMessage(true);
         for (;;);
       }`);
-      await page.evaluate(`new Promise((resolve) => {
-        (globalThis.channel = new BroadcastChannel("closing")).onmessage = () => resolve();
-        session.setMuted(true).then(() => (globalThis.isMuteStored = true));
-      })`);
+      await page.evaluate("void session.setMuted(true).then(() => (globalThis.isMuteStored = true))");
+      await waitForExpression(page, "globalThis.isClosing");
       await (await page.createCDPSession()).send("Storage.clearDataForOrigin", { origin, storageTypes: "all" });
       await waitForExpression(page, "globalThis.isMuteStored");
       await offerFile(page);

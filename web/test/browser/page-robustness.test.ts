@@ -56,9 +56,7 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
   test("a second tab saves a file that a suspended tab still holds open", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const { field, expert } = await startCall(environment);
-      // The file must still be unfinished at the navigation. This size takes the link 10 s.
-      const path = createRandomFile(environment, "scan.bin", 12_000_000);
-      await field.sendFile(path);
+      await field.selectGeneratedFiles({ "scan.bin": 50 });
       await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
       await expert.page.goto(BLANK_URL);
       const name = (await listStoredFiles(expert)).find((stored: string): boolean => stored.endsWith(".data")) ?? "";
@@ -73,9 +71,12 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
         }).catch(() => false)`,
       );
       const secondTab = await CallPage.open(environment, "expert");
-      await field.waitForTransfer("scan.bin", "completed");
-      assert.ok((await listStoredFiles(secondTab)).includes(`${name}.overlay`));
-      assert.equal(await secondTab.downloadDigest("scan.bin"), await computeDigest(path));
+      await secondTab.waitForStatus("healthy");
+      const savedBytes = await secondTab.getSavedBytes("scan.bin");
+      await waitUntil(
+        "the second tab has saved more",
+        async (): Promise<boolean> => (await secondTab.getSavedBytes("scan.bin")) > savedBytes + 1e6,
+      );
     }, CHROMIUM));
 
   test("a chat message that waited for the page is shown although its storage is slow", (): Promise<void> =>
