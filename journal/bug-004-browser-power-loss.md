@@ -28,3 +28,11 @@ one more sync. A system that delays its writeback by more than two minutes still
 
 **Test.** "a verified file and saved chunks survive a power loss in a new profile" in `web/test/browser/durability.test.ts`, which
 shuts down a real ext4 under the browser.
+
+## A writeback that is over two minutes late (open)
+
+A page can neither force the write of a name nor observe it, so no time limit is safe. Two designs would close the gap, and neither was built. Keeping the log
+until its file is deleted doubles the storage of every received file, so a file that fits today would fail. Writing every file only to an
+[overlay](bug-005-browser-full-disk.md) avoids that, but changes the format of all files, and its speed at 2 GB is unmeasured.
+
+**Test.** "a saved chunk survives a power loss after its redo log has expired, but before the writeback" in `web/test/browser/session-store.test.ts` is expected to fail.

@@ -24,3 +24,14 @@ model tester found that on a slow disk. The page now reads its records before it
 
 **Tests.** The three tests on chat and on a killed browser in `web/test/browser/durability.test.ts`. The tester's script for **Keep** now has to press
 **Mark as saved** after the download.
+
+## Storage that is full before the session starts
+
+**Partial fix.** What fills the quota is usually an earlier call's files. Every session now allocates one spare file of 8 KiB for the origin, and a session that cannot
+create its own copy overwrites that. It holds the newest such session only.
+
+**Still open** if storage was full before the origin's first session, and in Firefox, which has no copy. For the first we see no fix. The choice is offline, so only
+the device can keep it. IndexedDB, OPFS and the Cache API refuse new data, and there is none to overwrite or delete. `localStorage` and cookies accept it, but have no sync.
+Starting every such instance muted would override the opposite choice.
+
+**Tests.** The two on a durable mute in `web/test/browser/offline-storage.test.ts`. The second is expected to fail.

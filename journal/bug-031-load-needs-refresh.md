@@ -16,6 +16,10 @@ the compressed module from its cache, even with a `Content-Length` and a strong 
 A second tester found that a failed style sheet was not loaded again, and that the previous release's service worker can mix its cached files with
 new ones on a slow link. The page now repeats that request, and reloads if its SDK has an older `API_LEVEL` or its markup is older.
 
-**Cost.** A download whose connection is lost starts again, so a link that changes its address more often than the download takes still loads nothing.
+A link that changed its address more often than the download takes still loaded nothing. The SDK now keeps the decoded bytes, and requests the rest as a
+range. Browsers ask for a range only without compression, so it first restarts once, unless under a fifth is left. The page's server had no uncompressed
+module, and now derives one. The joined module must match the SHA-256 that the build inserts; otherwise, as after an upgrade of the server, the download starts again.
+
+**Cost.** A resumed remainder is five to seven times larger than its compressed form. A node that serves the page keeps about 6 MB more in memory.
 
 **Tests.** `web/test/browser/loading.test.ts`.

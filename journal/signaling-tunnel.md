@@ -24,3 +24,8 @@ The frames have their own reliable stream. As application messages, they would h
 
 Go peers carry tunnels but open none, since they can bind a socket. A tunnel would also help one whose TCP is blocked, at
 the cost of one more hello for each session in a regional flap; that was not measured.
+
+## A retired token key
+
+A browser's tunnel key stops working when its token key is retired, until the next hello on a WebSocket. Sending open sockets a new one was rejected: the socket
+of a stolen key would get a credential that outlasts the restart with which an operator revokes it.

@@ -26,7 +26,8 @@ export class EntryOpener {
     });
     const previous = this.overlays.get(name);
     if (previous?.hasPendingWrites()) return previous;
-    if (await hasOverlay(directory, name)) return this.openOverlay(directory, file, true);
+    if (!this.directlyOpenedNames.has(name) && (await hasOverlay(directory, name)))
+      return this.openOverlay(directory, file, true);
     try {
       const handle = await openSyncHandle(file);
       this.directlyOpenedNames.add(name);
