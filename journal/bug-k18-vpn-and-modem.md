@@ -12,9 +12,23 @@ media could. Once Wi-Fi disappears, the modem counts as unmetered.
 
 **Cost.** A call stalls while its VPN does.
 
-**Left.** A VPN with an unknown device name and a plain default route is not recognized. The modem is unchanged. As a sole
-backup it would carry exactly the same traffic, and as metered it would stop all files at the many sites that have only a
-modem. A fix needs the system's own metered flag.
+**Left.** A VPN with an unknown device name and a plain default route is not recognized.
 
 **Test.** `TestNoUplinkBypassesAFullVPN` in `internal/platform/network`, on route tables only; no real VPN was run.
-`TestModemIsNotUnmeteredWithoutWiFi` is expected to fail.
+
+## The modem
+
+**Fix.** A recognized modem that has the only default route stays a backup. A route has the higher cost of its two ends, so a sole backup would have made the
+other peer's Wi-Fi and modem look alike. It therefore ranks as unmetered while no other uplink has routes.
+
+**This corrects the reported cost, and changes no traffic.** Files use a lone modem, as they use it when Wi-Fi is only silent.
+
+| Rejected option | Reason |
+|---|---|
+| A modem is metered, or follows the system's metered flag | Systems flag every cellular link, so files would stop at each site that has only a modem |
+| An uplink that has been a backup stays one | After Ethernet disappears, Wi-Fi and the modem would share the files |
+| The first of two modems is a backup too | Files would spread to the one that the system ranks last, which may be a satellite terminal |
+
+**Left.** A tethered phone looks like Ethernet or Wi-Fi. The device types were not read from a real modem, and the Windows code is only compiled.
+
+**Tests.** `TestModemIsNotUnmeteredWithoutWiFi`, `TestSoleUplinkIsABackupOnlyIfItIsAModem` and `TestSoleBackupHidesNoCostOfTheOtherPeer`.

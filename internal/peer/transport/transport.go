@@ -60,6 +60,8 @@ type Route struct {
 	// Cost applies unless the application sets another for Uplink.
 	Cost     wire.UplinkCost
 	Protocol Protocol
+	// HasRemoteStream is true if the other peer is known to use TCP or TLS on its uplink.
+	HasRemoteStream bool
 	// Overhead is the number of bytes that the transport and IP add to each datagram.
 	Overhead int
 	// RoundTrip is that of a connectivity check; 0 if unknown.

@@ -7,6 +7,13 @@ const LANE_TIMEOUT_MS = 2000;
 const STARVATION_TIMEOUT_MS = 500;
 /** A link on the data channel tests its lanes this often. */
 const PROBE_INTERVAL_MS = 500;
+/**
+ * An SRTP receiver cannot infer a packet's index after a gap of 32,768 (RFC 3711 section 3.3.1). A link moves to the data
+ * channel, whose records state their index, early enough to leave a quarter of that for probes and packets in flight.
+ */
+const MAX_UNCONFIRMED_PACKET_COUNT = 24_576;
+/** Lanes in use carry a probe in this many packets, whose answer confirms that the other end knows their index. */
+const PROBE_PACKET_INTERVAL = 1024;
 /** A datagram that has waited this long for a frame is dropped, as in a router's queue. */
 const QUEUE_TIMEOUT_MS = 100;
 /** A browser queues even unreliable messages behind SCTP's congestion window. Beyond this size they are dropped. */
@@ -45,6 +52,8 @@ export class Link {
   private hasReceived: boolean = false;
   private isProbeAnswered: boolean = false;
   private probedAt: number = -Infinity;
+  /** The packets sent on lanes since the newest answer to a probe. */
+  private unconfirmedPacketCount: number = 0;
   /** Since when no lane has had a frame. */
   private starvedSince: number | undefined;
   private isWritable: boolean = true;
@@ -75,6 +84,7 @@ export class Link {
     if (isLinkMessage(payload, PROBE)) return this.sendOnChannel(Uint8Array.from(PROBE_ANSWER).buffer);
     if (isLinkMessage(payload, PROBE_ANSWER)) {
       this.isProbeAnswered = true;
+      this.unconfirmedPacketCount = 0;
       // Until a datagram arrives, the other end may not have noticed that its own lanes fail.
       if (this.hasReceived) this.setCarrier("lanes");
       return;
@@ -113,9 +123,11 @@ export class Link {
 
   /** Returns false if `datagram` must wait for a frame. */
   private transmitDatagram(now: number, datagram: ArrayBuffer): boolean {
+    if (this.unconfirmedPacketCount >= MAX_UNCONFIRMED_PACKET_COUNT) this.setCarrier("channel");
     if (this.carrier === "lanes") {
       if (this.sendOnLane(datagram)) {
         this.starvedSince = undefined;
+        if (this.unconfirmedPacketCount % PROBE_PACKET_INTERVAL === 0) this.sendOnLane(Uint8Array.from(PROBE).buffer);
         return true;
       }
       const isStarved = now - (this.starvedSince ??= now) >= STARVATION_TIMEOUT_MS;
@@ -134,6 +146,7 @@ export class Link {
     const index = this.lanes.findIndex((lane: Pick<Lane, "sendDatagram">): boolean => lane.sendDatagram(datagram));
     // Packets can overtake each other at a change of lane, so a lane stays in use until its pool is empty.
     if (index > 0) this.lanes.push(...this.lanes.splice(0, index));
+    if (index >= 0) this.unconfirmedPacketCount++;
     return index >= 0;
   }
 

@@ -3,7 +3,7 @@ import type { Role, RouteProtocol } from "../types.js";
 
 /**
  * The peer connections of a path, in the order of their descriptions. A peer connection sends on one candidate
- * pair, so each is one route. Only a relay path between two browsers has more than the first.
+ * pair, so each is one route. A direct path has only the first, and a relay path to a Go peer the first two.
  *
  * - primary: the pair that ICE prefers.
  * - stream: TCP or TLS to the relay at both ends.

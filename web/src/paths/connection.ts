@@ -30,6 +30,8 @@ export interface ConnectionOptions {
   publishDescription(): void;
   /** Called when the connection has gained or lost its link. */
   handleStateChange(): void;
+  /** Whether the path's primary connection has failed, and no other has a link. */
+  isPathLost(): boolean;
   replaceConnection(): void;
 }
 
@@ -186,6 +188,10 @@ export class Connection {
     }
   }
 
+  hasFailed(): boolean {
+    return this.connection.connectionState === "failed";
+  }
+
   needsRenewal(): boolean {
     return this.socketCount > MAX_SOCKET_COUNT && performance.now() - this.gatheredAt > RENEWAL_DELAY_MS;
   }
@@ -249,7 +255,7 @@ export class Connection {
     // Firefox also fails the DTLS transport of a connection that has found no candidate pair.
     const hasHandshakeFailed = this.iceConnectedAt !== undefined && this.connection.sctp?.transport.state === "failed";
     if (hasHandshakeFailed) throw new Error("the DTLS handshake failed");
-    if (this.connection.connectionState === "failed" && isFinal) throw new Error("ICE failed");
+    if (this.hasFailed() && isFinal && this.options.isPathLost()) throw new Error("ICE failed");
   }
 
   private async restartIce(remote: Description): Promise<void> {

@@ -27,7 +27,7 @@ export interface Description {
   restartRequestCount: number;
   /** Rises each time that the expert replaces the peer connection. The field peer repeats it. */
   replacementCount: number;
-  /** The peer connections that this end has or requests on the path. It is 0 for a Go peer, which has one. */
+  /** The peer connections that this end has or requests on the path. It is 0 for a Go peer. */
   connectionCount: number;
 }
 

@@ -48,7 +48,8 @@ export class Path {
   setRemoteDescription(payload: string): void {
     const descriptions = parseDescriptions(payload);
     this.remotePayload = payload;
-    const requestedCount = descriptions[0]?.connectionCount ?? 0;
+    // A Go peer states no count.
+    const requestedCount = Math.max(descriptions[0]?.connectionCount ?? 0, this.getMinConnectionCount());
     const isField = this.context.role === "field";
     this.suspendsSpares = descriptions[0]?.suspendsSpares ?? false;
     this.openConnections(isField ? descriptions.length : requestedCount);
@@ -156,8 +157,14 @@ export class Path {
       isUnbound: context.role === "field" && kind === "roaming" && !context.isStandardsOnly,
       publishDescription: (): void => this.publishDescriptions(),
       handleStateChange: (): void => this.suspendSpares(),
+      isPathLost: (): boolean => this.isLost(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });
+  }
+
+  private isLost(): boolean {
+    const hasLink = this.connections.some(({ isConnected }: Connection): boolean => isConnected);
+    return !hasLink && this.connections[0]?.hasFailed() === true;
   }
 
   /** Returns the expert's candidates as the field peer uses them. */
@@ -167,8 +174,13 @@ export class Path {
     return kind === "alternate" ? candidates.map(replaceWithUnusedPort) : candidates;
   }
 
+  private getMinConnectionCount(): number {
+    return CONNECTION_KINDS.indexOf(this.config.kind === "relay" ? "stream" : "primary") + 1;
+  }
+
   private getRequiredConnectionCount(): number {
-    if (this.context.role === "expert" || this.config.kind === "direct" || !this.config.isRemoteBrowser) return 1;
+    if (this.context.role === "expert" || this.config.kind === "direct") return 1;
+    if (!this.config.isRemoteBrowser) return this.getMinConnectionCount();
     this.interfaceCount = Math.max(this.interfaceCount, countInterfaces(this.connections[0]?.local?.candidates ?? []));
     // The further UDP connections wait for the first, so that their setup does not delay the first picture.
     const usableCount = this.connections[0]?.hasConnected ? this.interfaceCount : 0;

@@ -1,28 +1,40 @@
-import assert from "node:assert/strict";
-import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { bundlePageScript, Environment } from "../support/environment.js";
+import { describe, test, type TestContext } from "node:test";
+import type { Role } from "../../src/index.js";
+import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { startGoPeer } from "../support/go-peer.js";
-import { expectFailure } from "../support/known-issue.js";
+import { SERVER_ADDRESSES } from "../support/network.js";
+import { waitUntil } from "../support/process.js";
 import { connectSdkPage, waitForExpression } from "../support/sdk-page.js";
 
-/** A stream connection opens in about ten round trips. */
-const STREAM_SETUP_MS = 3000;
+/** More audio packets than can be in flight when the fault begins: 1 s. */
+const RECOVERED_PACKET_COUNT = 50;
+const RELAYS = `{ ${SERVER_ADDRESSES["relay.example.test"]}, ${SERVER_ADDRESSES["relay-2.example.test"]} }`;
+/** Blocks signaling too, so that no step of the recovery ladder can open a route. */
+const FIREWALL = `table ip fault { chain forward { type filter hook forward priority 0; policy drop;
+  ip daddr ${RELAYS} meta l4proto tcp accept; ip saddr ${RELAYS} meta l4proto tcp accept; }; }`;
 
-function buildRouteQuery(condition: string): string {
-  return `session.getStatistics().then(({ routes }) => routes.some(({ path, protocol }) => ${condition}))`;
+async function checkStreamStandby(environment: Environment, role: Role, context: TestContext): Promise<void> {
+  const page = await connectSdkPage(environment, role);
+  await page.evaluate(`${bundlePageScript("clip")} publishDevices({ video: ${role === "field"}, audio: true })`);
+  const clip = await page.evaluate(`encodeClip("vp8")`);
+  const goPeer = startGoPeer(environment, role === "field" ? "expert" : "field", "vp8", clip);
+  await waitForExpression(page, `session.status.status === "healthy"`);
+  await waitForExpression(
+    page,
+    `session.getStatistics().then(({ routes }) => routes.some((route) => route.protocol !== "udp" && route.receivedBytes))`,
+  );
+
+  await environment.network.runScript(role === "field" ? "carrier" : "office", `nft '${FIREWALL}'`);
+  const [faultTime, expectedCount] = [Date.now(), goPeer.listEvents("audio").length + RECOVERED_PACKET_COUNT];
+  await waitUntil("the Go peer receives audio", (): boolean => goPeer.listEvents("audio").length >= expectedCount);
+  context.diagnostic(`1 s of audio took ${Date.now() - faultTime} ms`);
 }
 
-async function checkStreamStandby(environment: Environment): Promise<void> {
-  const field = await connectSdkPage(environment, "field");
-  await field.evaluate(`${bundlePageScript("clip")} publishDevices({ video: true })`);
-  startGoPeer(environment, "expert", "vp8", await field.evaluate(`encodeClip("vp8")`));
-  await waitForExpression(field, buildRouteQuery(`path === "relay"`));
-  await sleep(STREAM_SETUP_MS);
-  assert.ok(await field.evaluate(buildRouteQuery(`protocol !== "udp"`)), "every route needs UDP");
-}
-
-test("a browser keeps a route to a Go peer that outlasts the blocking of UDP", (): Promise<void> =>
-  expectFailure("every route needs UDP", (): Promise<void> =>
-    Environment.run(checkStreamStandby, { browsers: { field: "chromium" } }),
-  ));
+void describe("stream standby to a Go peer", PARALLEL, (): void => {
+  for (const role of ["field", "expert"] as const) {
+    test(`a browser as ${role} keeps a route that outlasts the blocking of UDP`, (context: TestContext): Promise<void> =>
+      Environment.run((environment: Environment): Promise<void> => checkStreamStandby(environment, role, context), {
+        browsers: { [role]: "chromium" },
+      }));
+  }
+});

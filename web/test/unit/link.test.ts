@@ -107,6 +107,31 @@ test("a link returns to its lanes once they have frames and a probe is answered"
   assert.deepEqual([link.carrier, fixture.channelLengths, fixture.laneLengths], ["lanes", [5, 6], [7]]);
 });
 
+test("a link leaves its lanes before their loss breaks the SRTP index", (context: TestContext): void => {
+  context.mock.method(performance, "now", (): number => 0);
+  const fixture = new Fixture();
+  const { link } = fixture;
+  link.receivePayload(new ArrayBuffer(1), "lanes");
+  for (let index = 0; index < 40_000; index++) link.sendDatagram(new ArrayBuffer(4));
+  assert.equal(link.carrier, "channel");
+  assert.ok(fixture.laneLengths.length + fixture.probeCount < 32_768);
+  assert.equal(fixture.laneLengths.length + fixture.channelLengths.length, 40_000);
+  fixture.receiveOnChannel(PROBE_ANSWER);
+  link.sendDatagram(new ArrayBuffer(5));
+  assert.equal(fixture.laneLengths.at(-1), 5);
+});
+
+test("a link stays on lanes whose probes are answered", (context: TestContext): void => {
+  context.mock.method(performance, "now", (): number => 0);
+  const fixture = new Fixture();
+  for (let index = 0; index < 40_000; index++) {
+    const { probeCount } = fixture;
+    fixture.link.sendDatagram(new ArrayBuffer(4));
+    if (fixture.probeCount > probeCount) fixture.receiveOnChannel(PROBE_ANSWER);
+  }
+  assert.equal(fixture.laneLengths.length, 40_000);
+});
+
 test("a link that has received no datagram stays on the channel", (context: TestContext): void => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
   const fixture = new Fixture();

@@ -50,6 +50,8 @@ type Core struct {
 	describeAt, unpublishedSince time.Duration
 	lastDescription              string
 
+	standby standbyConnection
+
 	timer clock.Timer
 	// timerAt is when timer fires, or clock.Never. A later deadline leaves it running.
 	timerAt time.Duration
@@ -109,13 +111,18 @@ func (c *Core) runDueWork() {
 	if c.now >= c.describeAt {
 		c.updateDescription()
 	}
-	if deadline := min(c.agent.GetDeadline(), c.describeAt, c.handshakeCheckAt); deadline < c.timerAt {
+	if deadline := min(c.agent.GetDeadline(), c.describeAt, c.handshakeCheckAt, c.standby.replaceAt); deadline < c.timerAt {
 		c.timerAt = deadline
 		c.timer.Reset(max(deadline-c.now, 0))
 	}
 }
 
-func (c *Core) timerFired() { c.RunLocked(func() { c.timerAt = clock.Never }) }
+func (c *Core) timerFired() {
+	c.RunLocked(func() {
+		c.timerAt = clock.Never
+		c.replaceOverdueStandby()
+	})
+}
 
 // Fail ends the path and reports err to the handler.
 func (c *Core) Fail(err error) {
@@ -130,4 +137,5 @@ func (c *Core) releaseResources() {
 	c.timer.Stop()
 	c.protocol.Close()
 	c.agent.Close()
+	c.closeStandby()
 }

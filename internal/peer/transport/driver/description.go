@@ -33,7 +33,7 @@ func (c *Core) updateDescription() {
 		return
 	}
 	c.unpublishedSince = clock.Never
-	if text := local.Format() + c.protocol.FormatDescription(); text != c.lastDescription {
+	if text := local.Format() + c.protocol.FormatDescription() + c.standby.description; text != c.lastDescription {
 		c.lastDescription = text
 		description := transport.LocalDescription{Payload: []byte(text), ICEUfrag: local.Ufrag, ICEPassword: local.Password}
 		c.events.addCall(func(handler transport.Handler) { handler.DescriptionChanged(description) })
@@ -45,13 +45,15 @@ func (c *Core) setRemoteDescription(payload []byte) error {
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d",
 			ice.ErrInvalidDescription, len(payload), wire.MaxDescriptionSize)
 	}
-	// After an empty line, a browser describes further connections that only another browser uses.
-	text, _, _ := strings.Cut(string(payload), "\r\n\r\n")
+	// An empty line separates the descriptions of a path's connections.
+	descriptions := strings.Split(string(payload), "\r\n\r\n")
+	text := descriptions[0]
 	remote, err := ice.ParseDescription(text)
 	if err != nil {
 		return err
 	}
 	c.agent.SetRemoteDescription(c.now, remote)
+	c.updateStandby(descriptions)
 	if c.state != stateAwaitingDescription {
 		return nil
 	}

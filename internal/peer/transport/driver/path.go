@@ -3,6 +3,7 @@ package driver
 import (
 	"crypto/tls"
 	"slices"
+	"sync/atomic"
 
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/ice"
@@ -33,23 +34,35 @@ func NewTransport(access *network.Access, timeSource clock.Clock, newProtocol Pr
 func (t *Transport) OpenPath(
 	role wire.Role, config *wire.PathConfig, handler transport.Handler,
 ) (transport.Path, error) {
+	agentConfig := ice.Config{Access: t.access, TLS: t.RelayTLS, Role: role, Path: config, RouteCounter: new(atomic.Uint32)}
+	core, err := t.openCore(agentConfig, handler, config.Kind == wire.PathKind_RELAY)
+	if err != nil {
+		return nil, err
+	}
+	return path{core}, nil
+}
+
+func (t *Transport) openCore(config ice.Config, handler transport.Handler, allowsStandby bool) (*Core, error) {
 	core := &Core{
-		clock: t.clock, role: role, handler: handler, unpublishedSince: clock.Never, handshakeCheckAt: clock.Never,
+		clock: t.clock, role: config.Role, handler: handler, unpublishedSince: clock.Never, handshakeCheckAt: clock.Never,
+		standby: standbyConnection{replaceAt: clock.Never},
+	}
+	if allowsStandby {
+		core.standby.openCore = func(handler transport.Handler) (*Core, error) { return t.openCore(config, handler, false) }
 	}
 	var err error
-	if core.protocol, err = t.newProtocol(core, role); err != nil {
+	if core.protocol, err = t.newProtocol(core, config.Role); err != nil {
 		return nil, err
 	}
 	now, _ := core.LockIfOpen()
 	defer core.mutex.Unlock()
-	core.agent, err = ice.NewAgent(now, ice.Config{Access: t.access, TLS: t.RelayTLS, Role: role, Path: config}, core)
-	if err != nil {
+	if core.agent, err = ice.NewAgent(now, config, core); err != nil {
 		core.protocol.Close()
 		return nil, err
 	}
-	// The timer does the first work, so that no event is delivered from inside OpenPath.
+	// The timer does the first work, so that no event is delivered from inside this call.
 	core.timerAt, core.timer = now, t.clock.AfterFunc(0, core.timerFired)
-	return path{core}, nil
+	return core, nil
 }
 
 // path is the engine's view of a core.
@@ -77,10 +90,21 @@ func (p path) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) 
 			p.core.protocol.SendDatagrams(route, datagrams)
 		}
 	})
+	if standby := p.core.standby.core.Load(); standby != nil {
+		path{standby}.SendDatagrams(route, datagrams)
+	}
 }
 
 func (p path) CheckRoute(route transport.RouteID) {
-	p.core.RunLocked(func() { p.core.agent.CheckRoute(p.core.now, route) })
+	p.core.RunLocked(func() {
+		p.core.agent.CheckRoute(p.core.now, route)
+		if p.core.state == stateConnected && p.core.findRoute(route) >= 0 {
+			p.core.protocol.CheckRoute(route)
+		}
+	})
+	if standby := p.core.standby.core.Load(); standby != nil {
+		path{standby}.CheckRoute(route)
+	}
 }
 
 // RequestStreams implements [transport.StreamOpener].

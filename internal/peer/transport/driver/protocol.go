@@ -19,6 +19,8 @@ type Protocol interface {
 	PacketReceived(route transport.RouteID, packet []byte)
 	// SendDatagrams is called after Core.KeysEstablished only.
 	SendDatagrams(route transport.RouteID, datagrams []wire.Datagram)
+	// CheckRoute reports that route has stopped answering. It is called after Core.KeysEstablished only.
+	CheckRoute(route transport.RouteID)
 	// Close must not block.
 	Close()
 }

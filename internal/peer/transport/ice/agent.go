@@ -6,12 +6,14 @@
 package ice
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"math"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -56,6 +58,8 @@ type Config struct {
 	TLS  *tls.Config
 	Role wire.Role
 	Path *wire.PathConfig
+	// RouteCounter is shared by the agents of one path, so that their route IDs differ. Nil selects a new counter.
+	RouteCounter *atomic.Uint32
 }
 
 // Agent is one end of a path.
@@ -79,7 +83,7 @@ type Agent struct {
 	uplinks        []*uplink
 	nextPreference uint16
 	pairs          []*pair
-	lastRouteID    transport.RouteID
+	hasOpenedRoute bool
 	pacer          checkPacer
 }
 
@@ -89,6 +93,7 @@ func NewAgent(now time.Duration, config Config, owner Owner) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.RouteCounter = cmp.Or(config.RouteCounter, new(atomic.Uint32))
 	a := &Agent{
 		config: config, owner: owner, servers: servers, describedAt: clock.Never, nextPreference: math.MaxUint16,
 		pacer: checkPacer{sentAt: now - minCheckInterval},

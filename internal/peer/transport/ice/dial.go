@@ -77,7 +77,7 @@ func (a *Agent) listDialTargets(u *uplink, protocol transport.Protocol) (targets
 		case hasRoute || u.HasDefaultRoute():
 			targets = append(targets, dialTarget{server, u.Addresses[0], server.Host})
 			// The URLs of a path name one relay, so its UDP address saves a new path the round trip of a lookup.
-			if !ip.IsValid() && a.lastRouteID == 0 && len(a.servers.addresses) > 0 {
+			if !ip.IsValid() && !a.hasOpenedRoute && len(a.servers.addresses) > 0 {
 				targets = append(targets, dialTarget{server, u.Addresses[0], a.servers.addresses[0].Addr().String()})
 			}
 		case u == a.uplinks[0]:

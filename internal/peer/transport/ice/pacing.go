@@ -84,7 +84,7 @@ func (a *Agent) sendPacedCheck(now time.Duration, p *pair) {
 	a.pacer.sentAt = now
 	p.schedule.TakeDue(now, turnclient.MinRetryInterval)
 	// A relay path is the last resort, so it does not back off further before its first route.
-	if a.isRelayPath() && a.lastRouteID == 0 {
+	if a.isRelayPath() && !a.hasOpenedRoute {
 		p.schedule.DueAt = min(p.schedule.DueAt, now+maxCheckInterval)
 	}
 	a.sendCheck(now, p)

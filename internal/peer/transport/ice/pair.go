@@ -145,8 +145,8 @@ func (a *Agent) pairAuthenticated(now time.Duration, p *pair) {
 		return
 	}
 	a.evictPair(maxEndpointRouteCount, func(other *pair) bool { return other.isOpen() && other.local == p.local })
-	a.lastRouteID++
-	p.route, p.openedAt = a.lastRouteID, now
+	a.hasOpenedRoute = true
+	p.route, p.openedAt = transport.RouteID(a.config.RouteCounter.Add(1)), now
 	u := p.local.uplink
 	u.failures = nil
 	a.owner.RouteOpened(transport.Route{

@@ -56,6 +56,8 @@ func (p *protocol) SetRemoteDescription(string) error {
 
 func (*protocol) RouteAuthenticated(transport.RouteID) {}
 
+func (*protocol) CheckRoute(transport.RouteID) {}
+
 func (*protocol) Close() {}
 
 func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) {

@@ -180,9 +180,12 @@ func (b *browserSession) installSRTPSession(conn *dtls.Conn) error {
 // handlePayload takes what arrived on the data channel or on a lane. This end sends on the carrier that the browser
 // last used. It answers a probe on a lane, so that the browser returns to lanes only if they work in both directions.
 func (b *browserSession) handlePayload(route transport.RouteID, payload []byte, isOnChannel bool) {
-	if bytes.Equal(payload, laneProbe) {
+	switch {
+	case bytes.Equal(payload, laneProbe):
 		b.protocol.sendOnSRTP(route, laneProbeAnswer)
-	} else if !bytes.HasPrefix(payload, linkMessagePrefix) {
+	case bytes.Equal(payload, laneProbeAnswer):
+		b.protocol.srtp.checkpoints.handleAnswer()
+	case !bytes.HasPrefix(payload, linkMessagePrefix):
 		b.usesChannel = isOnChannel
 		b.protocol.core.DatagramReceived(route, wire.Datagram{Bytes: payload})
 	}

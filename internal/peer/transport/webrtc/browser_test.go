@@ -157,9 +157,11 @@ func TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart(t *testing.T) {
 			assert.NoError(t, err)
 		})
 	}
-	for _, carrierName := range []string{"lane", "channel"} {
+	for carrierName, factory := range map[string]transporttest.Factory{
+		"lane": newTransport, "lane-with-gap": newGapTransport, "channel": newTransport,
+	} {
 		for browserRole, role := range map[string]wire.Role{"field": wire.Role_EXPERT, "expert": wire.Role_FIELD} {
-			peer, prefix := openEchoPeer(t, newTransport, role), "/"+browserRole+"/"+carrierName
+			peer, prefix := openEchoPeer(t, factory, role), "/"+browserRole+"/"+carrierName
 			handlePost(prefix+"/get", func([]byte) []byte { return <-peer.descriptions })
 			handlePost(prefix+"/set", func(body []byte) []byte { peer.path.SetRemoteDescription(body); return nil })
 		}

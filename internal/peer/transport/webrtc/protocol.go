@@ -121,14 +121,27 @@ func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datag
 	}
 }
 
+// CheckRoute resends one checkpoint, since the browser may be unable to decrypt the probe that follows.
+func (p *protocol) CheckRoute(route transport.RouteID) {
+	if packet := p.srtp.checkpoints.takeNextPacket(); packet != nil {
+		p.core.WritePacket(route, packet)
+	}
+}
+
 // sendOnSRTP returns false if the path has failed.
 func (p *protocol) sendOnSRTP(route transport.RouteID, payload []byte) bool {
 	packet, err := p.srtp.encryptDatagram(route, payload)
+	if err == nil {
+		p.core.WritePacket(route, packet)
+		packet, err = p.srtp.encryptDueCheckpoint()
+	}
 	if err != nil {
 		p.core.Fail(fmt.Errorf("webrtc: encrypt a datagram: %w", err))
 		return false
 	}
-	p.core.WritePacket(route, packet)
+	if packet != nil {
+		p.core.WritePacket(route, packet)
+	}
 	return true
 }
 

@@ -32,6 +32,9 @@ type srtpSession struct {
 	// packetCounts has an element for each outgoing SSRC.
 	packetCounts []uint32
 	overhead     int
+	// checkpoints and rollovers bridge long gaps to and from a browser. Between Go peers, rollovers is nil.
+	checkpoints checkpointList
+	rollovers   *rolloverSearch
 
 	header                rtp.Header
 	plaintext, ciphertext []byte
@@ -64,10 +67,13 @@ func newSRTPSession(config srtpConfig) (*srtpSession, error) {
 	}
 	c.packetCounts = make([]uint32, streamCount)
 	keys := session.Keys
-	var outgoingErr, incomingErr error
+	var outgoingErr, incomingErr, searchErr error
+	if !config.isNative {
+		c.rollovers, searchErr = newRolloverSearch(keys, config.profile)
+	}
 	c.outgoing, outgoingErr = srtp.CreateContext(keys.LocalMasterKey, keys.LocalMasterSalt, config.profile, options...)
 	c.incoming, incomingErr = srtp.CreateContext(keys.RemoteMasterKey, keys.RemoteMasterSalt, config.profile, options...)
-	return c, errors.Join(tagErr, aeadErr, outgoingErr, incomingErr)
+	return c, errors.Join(tagErr, aeadErr, outgoingErr, incomingErr, searchErr)
 }
 
 // encryptDatagram returns a packet that is valid until the next call.
@@ -84,13 +90,28 @@ func (c *srtpSession) encryptDatagram(route transport.RouteID, datagram []byte) 
 	return c.ciphertext, err
 }
 
+// encryptDueCheckpoint follows each encryptDatagram. It returns nil unless the next packet is a checkpoint.
+func (c *srtpSession) encryptDueCheckpoint() (packet []byte, err error) {
+	if c.rollovers != nil && c.packetCounts[0]%checkpointInterval == 0 {
+		packet, err = c.encryptDatagram(0, laneProbe)
+		c.checkpoints.addPacket(packet)
+	}
+	return packet, err
+}
+
 // decryptPacket decrypts in place. It returns nothing for RTCP, and for a forged or replayed packet.
 func (c *srtpSession) decryptPacket(packet []byte) (datagram []byte) {
 	const payloadTypeMask = 0x7f
 	if len(packet) < rtpHeaderSize || packet[1]&payloadTypeMask != c.payloadType {
 		return nil
 	}
-	plaintext, err := c.incoming.DecryptRTP(packet, packet, &c.header)
+	var plaintext []byte
+	var err error
+	if c.rollovers == nil {
+		plaintext, err = c.incoming.DecryptRTP(packet, packet, &c.header)
+	} else {
+		plaintext, err = c.rollovers.decryptPacket(c.incoming, packet, &c.header)
+	}
 	var parsed rtp.Packet
 	if err != nil || parsed.Unmarshal(plaintext) != nil {
 		return nil

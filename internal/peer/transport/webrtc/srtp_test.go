@@ -7,7 +7,6 @@ import (
 	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/ice"
 	"github.com/galewright/galewright/internal/wire"
@@ -62,7 +61,6 @@ func TestSlowRouteAndLongGapLoseNothing(t *testing.T) {
 }
 
 func TestBrowserPacketFormatSurvivesLongGap(t *testing.T) {
-	knownissue.ExpectFailure(t, "the packet after the gap is unreadable")
 	field, expert := createSRTPSessions(t, false)
 	for range 40_000 {
 		require.NotEmpty(t, expert.decryptPacket(encryptText(t, field, 1, "received")))

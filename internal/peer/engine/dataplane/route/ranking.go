@@ -229,9 +229,10 @@ func (r *Route) getCostTime() time.Duration {
 	if r.path.Kind == wire.PathKind_RELAY && !r.path.InUse {
 		cost += 2 * switchCost
 	}
-	if r.IsStream() {
+	if r.IsStream() || r.info.HasRemoteStream {
 		cost += 2 * switchCost
-	} else if r.uplink.trial.prefersStreamTo(r) {
+	}
+	if !r.IsStream() && r.uplink.trial.prefersStreamTo(r) {
 		cost += throttlingCost
 	}
 	return cost
