@@ -44,3 +44,13 @@ func TestDirectRouteReturnsAfterItsInterfaceIsRecreated(t *testing.T) {
 	})
 	checkGoal(t, "longest frame gap", c.expert.getState().LongestFrameGap, getStartGoal(defaultRoundTrip))
 }
+
+func TestCallHealsAfterTheFirewallClosesTLSAndOpensUDP(t *testing.T) {
+	c := newCall(t, ipv4Cluster)
+	u := c.field.addUplink(uplinkOptions{firewall: onlyHTTPS})
+	c.connectPeers(recoveryTimeout)
+	c.waitForMedia(8 * time.Second)
+	u.setFirewall(allowSignaling + "udp dport 3478 accept; drop;")
+	c.waitForMedia(2 * time.Second)
+	checkGoal(t, "longest frame gap", c.expert.getState().LongestFrameGap, 2*time.Second)
+}
