@@ -15,5 +15,5 @@
 **Cost.** One small packet in 1,024 from a browser, with its answer, and a copy of each such packet in Go. If a browser's probes stay lost for
 over an hour while ICE still works, that route to another browser stays on the data channel.
 
-**Tests.** `TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart` loses 150,000 packets toward a real Chromium. `gap_test.go` beside it adds loss, replay and forgery.
+**Tests.** `TestChromiumReceivesItsEchoAfterALongGap` loses 150,000 packets toward a real Chromium. `gap_test.go` beside it adds loss, replay and forgery.
 `TestBrowserPacketFormatSurvivesLongGap` is unchanged. The browser's rule has only unit tests, in `web/test/unit/link.test.ts`.

@@ -46,7 +46,7 @@ func TestEachNewAddressOpensARouteAtOnceAndRoutesStayBounded(t *testing.T) {
 	for port := uint16(1); port < 3*maxPairCount; port++ {
 		f.now += time.Second
 		f.receiveValidCheck(port)
-		f.agent.Send(f.now, f.agent.lastRouteID, []byte("data"))
+		f.agent.Send(f.now, transport.RouteID(f.agent.config.RouteCounter.Load()), []byte("data"))
 		require.Equal(t, sentPacket{f.now, f.sockets[0], []byte("data"), newRemoteAddress(port)}, f.sent[len(f.sent)-1])
 		require.LessOrEqual(t, len(f.agent.pairs), maxEndpointRouteCount)
 	}

@@ -141,8 +141,16 @@ func startChromium(t *testing.T, executable, url string) {
 	})
 }
 
-// The page follows docs/transport.md, and shares no code with the browser SDK.
 func TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart(t *testing.T) {
+	checkChromiumEcho(t, newTransport, "/echo.html?restart")
+}
+
+func TestChromiumReceivesItsEchoAfterALongGap(t *testing.T) {
+	checkChromiumEcho(t, newGapTransport, "/echo.html")
+}
+
+// The page follows docs/transport.md, and shares no code with the browser SDK.
+func checkChromiumEcho(t *testing.T, factory transporttest.Factory, pagePath string) {
 	executable := os.Getenv("GALEWRIGHT_TEST_CHROMIUM")
 	if executable == "" {
 		t.Skip("GALEWRIGHT_TEST_CHROMIUM does not name a Chromium executable")
@@ -157,9 +165,7 @@ func TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart(t *testing.T) {
 			assert.NoError(t, err)
 		})
 	}
-	for carrierName, factory := range map[string]transporttest.Factory{
-		"lane": newTransport, "lane-with-gap": newGapTransport, "channel": newTransport,
-	} {
+	for _, carrierName := range []string{"lane", "channel"} {
 		for browserRole, role := range map[string]wire.Role{"field": wire.Role_EXPERT, "expert": wire.Role_FIELD} {
 			peer, prefix := openEchoPeer(t, factory, role), "/"+browserRole+"/"+carrierName
 			handlePost(prefix+"/get", func([]byte) []byte { return <-peer.descriptions })
@@ -169,6 +175,6 @@ func TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart(t *testing.T) {
 	handlePost("/result", func(body []byte) []byte { results <- string(body); return nil })
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	startChromium(t, executable, server.URL+"/echo.html")
+	startChromium(t, executable, server.URL+pagePath)
 	require.Equal(t, "passed", receiveValue(t, results))
 }
