@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -120,11 +119,12 @@ func TestRestartedReceiverRepeatsAnUnconfirmedFailure(t *testing.T) {
 }
 
 func TestSavedBytesDoNotDecreaseAcrossARestartOfTheSender(t *testing.T) {
-	knownissue.ExpectFailure(t, "the restarted sender reports fewer saved bytes")
 	sender := startStoredInstance(t, t.TempDir())
 	sender.offerFile()
 	sender.receiveRecords(sender.buildRecord(wire.Role_EXPERT, wire.TransferState_TRANSFER_FINALIZING))
-	for _, report := range sender.startSuccessor().reports {
+	reports := sender.startSuccessor().reports
+	require.NotEmpty(t, reports)
+	for _, report := range append(reports, sender.startSuccessor().reports...) {
 		require.EqualValues(t, len(fileContent), report.SavedBytes, "the restarted sender reports fewer saved bytes")
 	}
 }

@@ -110,6 +110,7 @@ func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []
 			// A repeated offer does not take back a reported outcome.
 			continue
 		}
+		transfer.RestoreSavedRanges(e.state.PeerState, &progress)
 		// A later instance repeats the outcome without checking the source.
 		progress.SourceChanged = slices.Contains(e.state.OutdatedTransfers, uint64(progress.ID))
 		e.output.TransferProgressed(progress)

@@ -25,6 +25,9 @@ func (m *Manager) EndEarlierSession(state *wire.PeerState, offerIDs []uint64) (f
 	state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, func(file *wire.OutgoingFile) bool {
 		return m.findState(wire.TransferID(file.Id)) == nil
 	})
+	for _, adopted := range state.OutgoingFiles {
+		adopted.Saved = nil
+	}
 	state.OtherTransfers = slices.DeleteFunc(state.OtherTransfers, func(other *wire.Transfer) bool {
 		return other.Sender == m.role || other.State == wire.TransferState_TRANSFER_ACTIVE && !isMarkedVerified(other)
 	})

@@ -161,6 +161,19 @@ func ReleaseOutcome(state *wire.PeerState, id wire.TransferID) (changed bool) {
 	return len(state.UnreleasedTransfers) != previousCount
 }
 
+// RestoreSavedRanges gives the report of an outgoing transfer that has no record yet what an earlier instance has reported.
+func RestoreSavedRanges(state *wire.PeerState, progress *Progress) {
+	if progress.State != wire.TransferState_NO_TRANSFER_STATE {
+		return
+	}
+	for _, outgoing := range state.OutgoingFiles {
+		if outgoing.Id == uint64(progress.ID) {
+			progress.Saved = outgoing.Saved
+			progress.SavedBytes = progress.Saved.CountBytes(progress.File)
+		}
+	}
+}
+
 // UpdatePeerState keeps the unfinished transfers and the outcomes of state current, and reports whether it changed.
 func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (changed bool) {
 	record := &wire.Transfer{Id: uint64(progress.ID), Sender: role.Other(), File: progress.File, State: progress.State}
@@ -175,11 +188,15 @@ func UpdatePeerState(state *wire.PeerState, role wire.Role, progress Progress) (
 			changed, state.OtherTransfers[index] = state.OtherTransfers[index].State != record.State, record
 			return changed
 		}
-		isNew := !slices.ContainsFunc(state.OutgoingFiles, isOutgoing)
-		if isNew {
-			state.OtherTransfers = append(state.OtherTransfers, record)
+		if index := slices.IndexFunc(state.OutgoingFiles, isOutgoing); index >= 0 {
+			outgoing := state.OutgoingFiles[index]
+			if changed = progress.Saved.CountChunks() > wire.Ranges(outgoing.Saved).CountChunks(); changed {
+				outgoing.Saved = progress.Saved
+			}
+			return changed
 		}
-		return isNew
+		state.OtherTransfers = append(state.OtherTransfers, record)
+		return true
 	}
 	state.OtherTransfers = slices.DeleteFunc(state.OtherTransfers, isOther)
 	state.OutgoingFiles = slices.DeleteFunc(state.OutgoingFiles, isOutgoing)
