@@ -119,13 +119,16 @@ func (o *storageOutput) shouldAbandonStore(blockedTime time.Duration) bool {
 	return o.isStoreAbandoned.Load()
 }
 
-// waitForState is writeState for a caller that a blocked store may hold back no longer than a transfer.
-func (o *storageOutput) waitForState() error {
-	if o.unwritten.Load() == nil {
+// waitForState returns nil once the newest state is stored.
+func (o *storageOutput) waitForState() error { return o.waitForSequence(o.stateSequence.Load()) }
+
+// waitForSequence is writeState for a caller that a blocked store may hold back no longer than a transfer.
+func (o *storageOutput) waitForSequence(sequence uint64) error {
+	if o.unwritten.Load() == nil || o.storedSequence.Load() >= sequence {
 		return nil
 	}
 	var writeErr error
-	if err := o.callStore(func() { writeErr = o.writeState() }, func(blockedTime time.Duration) bool {
+	if err := o.callStore(func() { writeErr = o.writeState(sequence) }, func(blockedTime time.Duration) bool {
 		return o.shouldAbandonStore(blockedTime) || blockedTime >= transfer.DiskTimeout
 	}); err != nil {
 		return err

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"maps"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -110,7 +112,12 @@ func (f *diskFixture) startInstance() {
 }
 
 func (f *diskFixture) receiveMessage(message *wire.ServerMessage) {
-	f.handleEvent(func(now time.Duration) { f.engine.HandleMessage(now, firstSocketID, message) })
+	f.handleEvent(func(now time.Duration) {
+		// The engine replaces a socket that gets no welcome.
+		for _, id := range slices.Sorted(maps.Keys(f.sockets.open)) {
+			f.engine.HandleMessage(now, id, message)
+		}
+	})
 	synctest.Wait()
 }
 
@@ -118,12 +125,19 @@ func (f *diskFixture) receiveRecord(record *wire.Transfer) {
 	f.receiveMessage(&wire.ServerMessage{Update: &wire.Update{Version: record.Version, Transfers: []*wire.Transfer{record}}})
 }
 
-// completeChangedSource completes an outgoing file that has changed, and whose reads now take delay.
-func (f *diskFixture) completeChangedSource(delay time.Duration) *wire.Transfer {
+// sendSource returns the record of the offer.
+func (f *diskFixture) sendSource() *wire.Transfer {
 	id, err := f.SendSource(Source{FileDescription: wire.FileDescription{Name: "scan.bin"}, Size: int64(len(f.sourceDisk.content)), Whole: true})
 	require.NoError(f.t, err)
-	record := &wire.Transfer{Id: uint64(id), Version: 1, Sender: wire.Role_EXPERT, State: wire.TransferState_TRANSFER_COMPLETED}
+	record := &wire.Transfer{Id: uint64(id), Version: 1, Sender: wire.Role_EXPERT, State: wire.TransferState_TRANSFER_ACTIVE}
 	f.handleEvent(func(time.Duration) { record.File = f.engine.FindOutgoingFile(id).File })
+	return record
+}
+
+// completeChangedSource completes an outgoing file that has changed, and whose reads now take delay.
+func (f *diskFixture) completeChangedSource(delay time.Duration) *wire.Transfer {
+	record := f.sendSource()
+	record.State = wire.TransferState_TRANSFER_COMPLETED
 	f.sourceDisk.content[0]++
 	f.sourceDisk.delay.Store(int64(delay))
 	f.receiveRecord(record)
@@ -210,4 +224,21 @@ func TestCloseAbandonsABlockedStoreAndLosesNoFile(t *testing.T) {
 			require.Len(f.t, published, 1)
 		})
 	}
+}
+
+func TestProgressBuildsNoBacklogOnASlowStore(t *testing.T) {
+	const writeTime, chunkCount = 3 * time.Second, 60
+	runWithDisks(t, func(f *diskFixture) {
+		f.sourceDisk.content = make([]byte, chunkCount*wire.ChunkSize)
+		record := f.sendSource()
+		f.storeDisk.delay.Store(int64(writeTime))
+		for index := range uint32(chunkCount) {
+			record.Version, record.Saved = record.Version+1, wire.Ranges{}.Add(0, index+1)
+			f.receiveRecord(record.CloneVT())
+			time.Sleep(time.Second)
+		}
+		require.Greater(f.t, int(f.storage.stateSequence.Load()), chunkCount, "not every record reached the engine")
+		// A report is two tasks, and waits for at most two writes.
+		require.LessOrEqual(f.t, f.application.transfers.countTasks(), 2*2*int(writeTime/time.Second))
+	})
 }

@@ -63,7 +63,7 @@ func (s *Session) WaitForTransferEvents() {
 	loaded := make(chan struct{})
 	s.handleEvent(func(time.Duration) { s.transferWaiters = append(s.transferWaiters, loaded) })
 	<-loaded
-	s.storage.flushState()
+	_ = s.storage.waitForState() // A full disk must not hold back the reports.
 	s.application.transfers.waitForTasks()
 }
 

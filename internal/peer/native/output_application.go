@@ -87,7 +87,11 @@ func (a *applicationOutput) GrantAdopted(grant *wire.Grant) {
 }
 
 func (a *applicationOutput) TransferProgressed(progress transfer.Progress) {
-	a.transfers.post(a.session.storage.flushState)
+	// The state precedes the report, so that no later instance omits or contradicts
+	// it after a restore. A full disk must not hold back the report.
+	storage := &a.session.storage
+	sequence := storage.stateSequence.Load()
+	a.transfers.post(func() { _ = storage.waitForSequence(sequence) })
 	postEvent(&a.transfers, a.session.config.Events.TransferProgressed, progress)
 }
 

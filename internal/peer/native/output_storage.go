@@ -47,6 +47,8 @@ type storageOutput struct {
 
 	// unwritten is the newest state until it is stored.
 	unwritten atomic.Pointer[[]byte]
+	// stateSequence numbers the newest state, and storedSequence one that is stored or superseded by a stored one.
+	stateSequence, storedSequence atomic.Uint64
 	// writeSemaphore orders writes of the state and protects the fields below.
 	writeSemaphore chan struct{}
 	retryTimer     clock.Timer
@@ -112,28 +114,27 @@ func (o *storageOutput) recordOutcomeLocked(result transfer.Result) {
 
 func (o *storageOutput) SaveState(state []byte) {
 	o.unwritten.Store(&state)
+	o.stateSequence.Add(1)
 	// Close reports an abandoned write.
 	o.operations.Go(func() { _ = o.callStore(o.writeStateInBackground, o.shouldAbandonStore) })
 }
 
 func (o *storageOutput) writeStateInBackground() {
-	if err := o.writeState(); errors.Is(err, store.ErrReplaced) {
+	if err := o.writeState(o.stateSequence.Load()); errors.Is(err, store.ErrReplaced) {
 		o.session.handleEvent(o.session.engine.StoreReplaced)
 	} else if err != nil {
 		o.session.config.Logger.Warn("state write failed", "error", err)
 	}
 }
 
-// flushState precedes each report of a transfer, so that no later instance omits or
-// contradicts it after a restore. A full disk must not hold back the report.
-func (o *storageOutput) flushState() { _ = o.waitForState() }
-
-// writeState returns nil once the newest state is stored.
-func (o *storageOutput) writeState() error {
+// writeState returns nil once the state numbered sequence, or a newer one, is stored.
+func (o *storageOutput) writeState(sequence uint64) error {
 	o.writeSemaphore <- struct{}{}
 	defer func() { <-o.writeSemaphore }()
+	// SaveState sets these in the opposite order, so state is at least as new as newestSequence.
+	newestSequence := o.stateSequence.Load()
 	state := o.unwritten.Load()
-	if state == nil {
+	if state == nil || o.storedSequence.Load() >= sequence {
 		return nil
 	}
 	if o.closed || o.isStoreAbandoned.Load() {
@@ -145,6 +146,7 @@ func (o *storageOutput) writeState() error {
 		return fmt.Errorf("client: save state: %w", err)
 	}
 	o.unwritten.CompareAndSwap(state, nil)
+	o.storedSequence.Store(newestSequence)
 	return nil
 }
 
@@ -172,7 +174,7 @@ func (o *storageOutput) releaseStore(sessionEnded bool) error {
 		defer func() { <-o.storeSemaphore }()
 	}
 	o.executor.Close()
-	writeErr := o.writeState()
+	writeErr := o.writeState(o.stateSequence.Load())
 	if sessionEnded || errors.Is(writeErr, store.ErrReplaced) {
 		// No later instance continues from this state.
 		writeErr = nil
