@@ -12,18 +12,17 @@ verification and the rename, was taken as proof that it was present.
 pending record first, and renames it to the name record only after it has moved the file. With a pending record alone, it compares the
 digest of the file at the recorded path.
 
-**A moved file.** If a crash fell between the two renames and the user then moved the file, the transfer failed as unconfirmed. The store now holds a
-second hard link during the rename. With the partial file missing, a link count of 2 shows that the file has a name somewhere else. Two options were rejected.
-Publishing by a link instead of a rename would give programs that watch the directory no event of a move. Trusting the absence of a staging name would
-report a deleted file as completed.
+**Cost.** One more rename and directory sync for each file. If a crash falls between the two renames and the user then moves the file, the
+transfer fails as unconfirmed. The store cannot tell that from a deleted partial file.
 
-**What no fix can cover.** If the file was deleted instead, or moved to another file system, the disk has the same names and contents as after a crash just
-before the rename and a deletion of the partial file. No portable call renames a file and records that in one step. `completed` would hide a loss in one
-run, and a second publication would deliver the file twice in the other, so the unconfirmed failure is the only true answer. Without hard links, the same
-holds for any move. `TestFileThatIsDeletedAfterAnInterruptedPublishStaysPublished` is expected to fail.
+**Failed attempt.** The store held a second hard link during the rename, and took a link count of 2 without a partial file as proof of the publication.
+An independent model tester killed the receiver before the rename and moved the partial file to the trash. Every party then reported `completed`, without
+a file. That is worse than an unconfirmed failure, so the change was undone. Creating the link later would only have shortened the window.
 
-**Cost.** One more rename, link, unlink and directory sync for each file.
+**Why no fix exists.** Take two runs. In one, the receiver crashes just after the rename, and the published file is moved or deleted. In the other, it crashes just
+before, and the same happens to the partial file. Both disks have the same names, links and contents, and no portable call renames a file and records that in one
+step. `completed` hides a loss in the second run. Publishing again from a kept link or copy delivers the file twice in the first. Only the unconfirmed failure is true of both.
+`TestFileThatIsMovedAfterAnInterruptedPublishStaysPublished`, the first run, is expected to fail. `TestPartialFileMovedAfterAnInterruptedPublishIsNotPublished` is the second.
 
 **Tests.** `TestFinalizingFileThatAnOlderStoreLacksFailsAsUnconfirmed`, `TestReceiverCanFailAVerifiedTransferAsUnconfirmed`,
-`TestPartialFileDeletedAfterAnInterruptedPublishIsNotPublished`, `TestFileThatIsMovedAfterAnInterruptedPublishStaysPublished`,
-`TestDeletedPartialFileWithAHardLinkedBackupIsNotPublished`.
+`TestPartialFileDeletedAfterAnInterruptedPublishIsNotPublished`.

@@ -68,7 +68,7 @@ func (f *file) findLocation() (string, error) {
 	var isPublished bool
 	if hasPartial {
 		isPublished, err = f.finishMove(location, partialStatus)
-	} else if isPublished, err = f.wasRenamed(); err == nil && !isPublished {
+	} else {
 		isPublished, err = f.isStoredAt(location)
 	}
 	if err != nil || !isPublished {
@@ -135,9 +135,6 @@ func (f *file) commitLocation() error {
 	if err := files.Rename(f.session.getPendingRecordPath(f.id), f.session.getNameRecordPath(f.id)); ignoreAbsence(err) != nil {
 		return err
 	}
-	// This precedes the syncs, because some programs that watch the directory refuse a file with two links.
-	// Windows refuses it while another program has the file open, and RemoveFile repeats it.
-	_ = f.removeLink()
 	// The user may have moved the file's directory.
 	if err := files.SyncDirectory(filepath.Dir(f.location)); ignoreAbsence(err) != nil {
 		return err

@@ -185,35 +185,19 @@ func TestSavedChunksOutlastAnAbsenceOfEightDaysOnAFullDisk(t *testing.T) {
 }
 
 func TestFileThatIsMovedAfterAnInterruptedPublishStaysPublished(t *testing.T) {
-	directory := t.TempDir()
-	interruptPublish(t, directory, os.Rename)
-	require.NoError(t, os.Rename(filepath.Join(directory, "scan.bin"), filepath.Join(directory, "moved.bin")))
-	file, durable := openFile(t, openSession(t, chunkstore.New(directory)), 2)
-	require.Equal(t, allChunks, durable, "the store has forgotten the publication")
-	location, err := file.Publish(2)
-	require.NoError(t, err)
-	require.NoFileExists(t, location)
-	requireFileContent(t, filepath.Join(directory, "moved.bin"), content)
-	require.Empty(t, listMetadata(t, directory, "v1-*/*/*.link"))
-}
-
-func TestDeletedPartialFileWithAHardLinkedBackupIsNotPublished(t *testing.T) {
-	directory, backupDirectory := t.TempDir(), t.TempDir()
-	interruptPublish(t, directory, func(_, _ string) error { return nil })
-	for _, path := range listMetadata(t, directory, "v1-*/*/*") {
-		require.NoError(t, os.Link(path, filepath.Join(backupDirectory, filepath.Base(path))))
-	}
-	require.NoError(t, os.Remove(listMetadata(t, directory, "v1-*/*/*.part")[0]))
-	_, durable := openFile(t, openSession(t, chunkstore.New(directory)), 2)
-	require.Empty(t, durable)
-}
-
-// A move to another file system is a copy and a deletion.
-func TestFileThatIsDeletedAfterAnInterruptedPublishStaysPublished(t *testing.T) {
 	knownissue.ExpectFailure(t, "the store has forgotten the publication")
 	directory := t.TempDir()
 	interruptPublish(t, directory, os.Rename)
-	require.NoError(t, os.Remove(filepath.Join(directory, "scan.bin")))
+	require.NoError(t, os.Rename(filepath.Join(directory, "scan.bin"), filepath.Join(directory, "moved.bin")))
 	_, durable := openFile(t, openSession(t, chunkstore.New(directory)), 2)
 	require.Equal(t, allChunks, durable, "the store has forgotten the publication")
+}
+
+// The disk is then the same as after a publication whose file was moved to the same path.
+func TestPartialFileMovedAfterAnInterruptedPublishIsNotPublished(t *testing.T) {
+	directory := t.TempDir()
+	interruptPublish(t, directory, func(_, _ string) error { return nil })
+	require.NoError(t, os.Rename(listMetadata(t, directory, "v1-*/*/*.part")[0], filepath.Join(directory, "moved.bin")))
+	_, durable := openFile(t, openSession(t, chunkstore.New(directory)), 2)
+	require.Empty(t, durable)
 }

@@ -57,7 +57,6 @@ func (f *file) moveToOutputDirectory() error {
 	if err := f.partial.Sync(); err != nil {
 		return err
 	}
-	f.createLink()
 	for {
 		// Another process can take the free name before the rename.
 		if err := f.renameToFreeName(); !errors.Is(err, fs.ErrExist) {

@@ -20,7 +20,6 @@ const (
 	pendingRecordSuffix = ".pending"
 	nameRecordSuffix    = ".name"
 	copyMarkerSuffix    = ".copy"
-	linkSuffix          = ".link"
 )
 
 // FormatPartialName returns the base name of the file that holds an unfinished
@@ -119,7 +118,7 @@ func (s *session) RemoveFile(id wire.TransferID) error {
 
 func removeTransferFiles(files filesystem.FileSystem, partialPath string) error {
 	// A name record without a partial file would mean published, hence the order.
-	for _, suffix := range []string{nameRecordSuffix, pendingRecordSuffix, copyMarkerSuffix, linkSuffix, partialSuffix} {
+	for _, suffix := range []string{nameRecordSuffix, pendingRecordSuffix, copyMarkerSuffix, partialSuffix} {
 		path := replaceSuffix(partialPath, suffix)
 		if err := errors.Join(files.RemoveAll(path), files.RemoveAll(path+temporarySuffix)); err != nil {
 			return err

@@ -8,7 +8,6 @@
 //	        TRANSFER_ID.pending         the relative path that a verified file is about to get; see location.go
 //	        TRANSFER_ID.name            the same record, once the file is published
 //	        TRANSFER_ID.copy            exists if the file is published by copying it to another device
-//	        TRANSFER_ID.link            a hard link to the file during its rename; see publication_link.go
 //	DIRECTORY/.galewright/ended/        markers of ended sessions; see retention.go
 //
 // A new instance takes over by renaming the instance directory, which invalidates

@@ -26,13 +26,6 @@ type FileSystem interface {
 	SyncDirectory(path string) error
 }
 
-// Linker is a [FileSystem] that may support hard links.
-type Linker interface {
-	Link(oldPath, newPath string) error
-	// CountLinks returns the number of names of the file at path.
-	CountLinks(path string) (int, error)
-}
-
 // File is an open file. Writes and truncation are durable only after Sync.
 type File interface {
 	io.ReaderAt
@@ -49,8 +42,6 @@ type File interface {
 
 // Host is the operating system's [FileSystem].
 type Host struct{}
-
-var _ Linker = Host{}
 
 type hostFile struct{ *os.File }
 
@@ -80,9 +71,6 @@ func (Host) Lstat(path string) (fs.FileInfo, error) { return os.Lstat(path) }
 
 // Rename implements [FileSystem].
 func (Host) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
-
-// Link implements [Linker].
-func (Host) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
 
 // Remove implements [FileSystem].
 func (Host) Remove(path string) error { return os.Remove(path) }

@@ -11,13 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// CountLinks implements [Linker].
-func (Host) CountLinks(path string) (int, error) {
-	var status unix.Stat_t
-	err := unix.Lstat(path, &status)
-	return int(status.Nlink), os.NewSyscallError("lstat", err)
-}
-
 func (f hostFile) TryLock() (bool, error) {
 	err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {

@@ -11,18 +11,6 @@ import (
 // newLockRegion returns an offset beyond all data, because Windows locks are mandatory.
 func newLockRegion() *windows.Overlapped { return &windows.Overlapped{OffsetHigh: math.MaxInt32} }
 
-// CountLinks implements [Linker].
-func (Host) CountLinks(path string) (int, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	var status windows.ByHandleFileInformation
-	err = windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &status)
-	return int(status.NumberOfLinks), os.NewSyscallError("GetFileInformationByHandle", err)
-}
-
 func (f hostFile) TryLock() (bool, error) {
 	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
 	err := windows.LockFileEx(windows.Handle(f.Fd()), flags, 0, 1, 0, newLockRegion())
