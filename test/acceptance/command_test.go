@@ -26,23 +26,35 @@ import (
 // interruptedFileSize is large enough that a crash after the first saves precedes the last.
 const interruptedFileSize = 64 << 20
 
-func TestCommandsSurviveCrashes(t *testing.T) { testCommandCrashes(t, interruptedFileSize) }
+func TestCommandsSurviveCrashes(t *testing.T) { testCommandCrashes(t, interruptedFileSize, false) }
+
+func TestCommandsSurviveCrashesThatBeginWithTheSender(t *testing.T) {
+	testCommandCrashes(t, 2*interruptedFileSize, true)
+}
 
 func TestCommandsSurviveCrashesAt2GiB(t *testing.T) {
 	if os.Getenv("GALEWRIGHT_TEST_LARGE_FILE") == "" {
 		t.Skip("GALEWRIGHT_TEST_LARGE_FILE is not set; the test needs 4 GiB of disk space")
 	}
-	testCommandCrashes(t, wire.MaxFileSize)
+	testCommandCrashes(t, wire.MaxFileSize, false)
 }
 
-func testCommandCrashes(t *testing.T, size int64) {
+func testCommandCrashes(t *testing.T, size int64, crashesSenderFirst bool) {
 	const maxResidentBytes = 100_000_000
 	s := newCommandSession(t, startCluster(t, localcluster.Settings{}))
 	source := s.writeSource("scan.bin", size)
 	startedAt := time.Now()
 	firstSender, firstReceiver := s.startSender(source), s.startReceiver()
 
-	// The receiver crashes first, because its crash also loses unsaved bytes, which the running sender must resend.
+	if crashesSenderFirst {
+		s.waitForSavedBytes(0)
+		firstSender.kill()
+		savedBytes := s.waitForSavedBytes(0)
+		firstSender = s.startSender(source)
+		s.waitForSavedBytes(savedBytes)
+	}
+
+	// The receiver's crash loses unsaved bytes, which the running sender must resend. So only a later sender's count is exact.
 	savedAtReceiverCrash := s.waitForSavedBytes(size / 8)
 	firstReceiver.kill()
 	require.Empty(t, listVisibleFiles(t, s.outputDirectory))
