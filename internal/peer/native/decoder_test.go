@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -30,6 +32,14 @@ func (d *recordingDecoder) Decode(frame wire.Frame) error {
 	return nil
 }
 
+// manualClock has real timers and a time that only the test advances.
+type manualClock struct {
+	clock.Clock
+	now atomic.Int64
+}
+
+func (c *manualClock) Now() time.Duration { return time.Duration(c.now.Load()) }
+
 func newExpertConfig(t *testing.T, decoder Decoder) Config {
 	keys, err := token.NewKeySet(token.Key{ID: "1", Secret: []byte(strings.Repeat("x", token.MinSecretBytes))})
 	require.NoError(t, err)
@@ -42,7 +52,9 @@ func newExpertConfig(t *testing.T, decoder Decoder) Config {
 
 func connectExpert(t *testing.T) (*Session, *recordingDecoder) {
 	decoder := &recordingDecoder{}
-	session, err := Connect(t.Context(), newExpertConfig(t, decoder))
+	config := newExpertConfig(t, decoder)
+	config.Clock = &manualClock{Clock: clock.NewSystem()}
+	session, err := Connect(t.Context(), config)
 	require.NoError(t, err)
 	return session, decoder
 }
@@ -87,6 +99,18 @@ func TestFrameThatFindsTheDecoderIdleIsFencedOnlyAtItsArrival(t *testing.T) {
 	application.decoder.waitForTasks()
 	require.NoError(t, session.Close())
 	require.Equal(t, []uint32{0}, decoder.numbers)
+}
+
+func TestFrameIsFencedAgainIfTheIdleDecoderStartsLate(t *testing.T) {
+	session, decoder := connectExpert(t)
+	application := &session.application
+	application.GrantAdopted(&wire.Grant{Epoch: 1})
+	decodeFrame := application.buildDecodeCall(1, wire.Frame{FrameHeader: wire.FrameHeader{Epoch: 1, Keyframe: true}}, true)
+	application.GrantAdopted(&wire.Grant{Epoch: 2})
+	session.config.Clock.(*manualClock).now.Add(int64(100 * time.Millisecond))
+	decodeFrame(decoder)
+	require.NoError(t, session.Close())
+	require.Empty(t, decoder.numbers)
 }
 
 func TestFrameQueuedBeforeCloseIsNotDecoded(t *testing.T) {

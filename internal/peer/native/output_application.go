@@ -16,6 +16,10 @@ const (
 	maxQueuedAudio = 1500
 )
 
+// maxDecoderStartDelay is how long a frame that finds the decoder idle needs no second check of its epoch, because
+// the next packet often brings a new one. A starved or paused process can start the decoder's goroutine much later.
+const maxDecoderStartDelay = 20 * time.Millisecond
+
 // applicationOutput calls the application. Each kind of payload has its own queue,
 // so a blocked callback or decoder cannot hold back the status.
 type applicationOutput struct {
@@ -126,11 +130,16 @@ func (a *applicationOutput) ResetDecoder() { a.postDecoderCall(Decoder.Reset) }
 func (a *applicationOutput) DecodeFrame(path wire.PathID, frame wire.Frame) {
 	a.session.media.updateResolution(frame)
 	if queuedCount := a.decoder.countTasks(); queuedCount < maxQueuedMedia {
-		// A frame that finds the decoder idle is not checked again: the next packet often brings the new epoch.
-		isAccepted := queuedCount == 0 && uint64(frame.Epoch) == a.epoch.Load()
-		a.postDecoderCall(func(decoder Decoder) { a.runDecoder(decoder, path, frame, isAccepted) })
+		a.postDecoderCall(a.buildDecodeCall(path, frame, queuedCount == 0))
 	} else if queuedCount == maxQueuedMedia {
 		a.postDecoderCall(func(Decoder) { a.requestKeyframe() })
+	}
+}
+
+func (a *applicationOutput) buildDecodeCall(path wire.PathID, frame wire.Frame, isDecoderIdle bool) func(Decoder) {
+	isAccepted, postedAt := isDecoderIdle && uint64(frame.Epoch) == a.epoch.Load(), a.session.getTime()
+	return func(decoder Decoder) {
+		a.runDecoder(decoder, path, frame, isAccepted && a.session.getTime()-postedAt <= maxDecoderStartDelay)
 	}
 }
 
