@@ -123,3 +123,13 @@ So the new model hides no regression, and its bound is as strict as the old one.
 
 `TestPlans` expects a retired standby to be kept, which is the intended change; that was not reviewed.
 `TestCallsOfOneSiteStopCompetingWithoutStalls` is unchanged, but [three close variants](uplink-failover.md#reserved-rates-on-an-overloaded-site) of the controller fail it.
+
+## Restored goals, draws and crash orders
+
+| Test | Restored | Result |
+|---|---|---|
+| `TestSeeds` | Fixed candidates beside two satellite hops | 150 seeds pass, and so do 1227173 and 2035925, whose timelines may have moved. No step for a late picture was added. Sessions with a metered uplink still draw none |
+| `recorded-uplinks.yaml` | 2.5 s on AT&T | Missed: 3.3 s for six sessions on virtual time. No change was tried, since [the floor](paused-links.md) lies above the goal |
+| `regions-apart.yaml` | A save gap of 5 s | 4.9 s in one run at half scale. Earlier runs had 3.7 to 5.8 s |
+| `TestCommandsSurviveCrashesThatBeginWithTheSender` | The sender crashes before the receiver | Passes. The byte bound applies to a third sender, because the second must resend what the receiver's crash lost from memory |
+| `TestDeadlinesHold` | 2 s and 15 s for a blocked decoder, and for a link that passes only 200 bytes | Passes. These two faults had only real-time deadlines |
