@@ -22,7 +22,7 @@ func (s *Session) SendAudio(packet []byte, duration time.Duration) {
 // SendCapturedAudio is SendAudio for an application that queues audio, or that knows when the first
 // sample was captured. Derive capturedAt from time.Now, so that it has a monotonic reading.
 func (s *Session) SendCapturedAudio(packet []byte, capturedAt time.Time) {
-	s.driver.SendCapturedAudio(packet, time.Since(capturedAt))
+	s.driver.SendCapturedAudio(packet, capturedAt)
 }
 
 // ReportPlayout tells the session how much audio waits in the application's player, and how much that has dropped since the

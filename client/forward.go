@@ -21,5 +21,5 @@ func (s *Session) ForwardFrame(capturedAt time.Time, encoded EncodedFrame) (isUs
 		return false
 	}
 	frame := wire.Frame{Payload: encoded.Payload, FrameHeader: wire.FrameHeader{Keyframe: encoded.Keyframe}}
-	return s.driver.ForwardFrame(time.Since(capturedAt), frame)
+	return s.driver.ForwardFrame(capturedAt, frame)
 }

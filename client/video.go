@@ -101,7 +101,7 @@ func (s *Session) PlanCapturedFrame(capture Capture) (FramePlan, bool) {
 		s.driver.RefuseFrame("Capture.Time is zero, expected the time at which the camera took the picture")
 		return FramePlan{}, false
 	}
-	plan, encode := s.driver.PlanFrame(native.Capture{Age: time.Since(capture.Time), Fingerprint: capture.Fingerprint})
+	plan, encode := s.driver.PlanFrame(native.Capture{Time: capture.Time, Fingerprint: capture.Fingerprint})
 	return FramePlan{FrameHeader: exportFrameHeader(plan.FrameHeader), Bitrate: Bitrate(plan.Bitrate)}, encode
 }
 

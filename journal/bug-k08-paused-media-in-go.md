@@ -16,6 +16,12 @@ pause has arrived.
 
 **Test.** `TestPictureTakenDuringTheExpertsPauseIsNotShownAfterIt` in `internal/harness/simulation`.
 
+## A capture that was dated late
+
+An independent model tester saw a frame from 6 ms before a resume leave. The SDK turned the capture time into an age before it waited for the session's mutex, and
+subtracted that age afterwards. Plans, forwarded frames and audio now convert the time after the session's clock is read.
+`TestWaitingForTheSessionDoesNotDateACaptureLater` in `internal/peer/native` shows it.
+
 ## A replaced instance without a majority
 
 **How it showed.** A second instance opened the same store and paused and muted. The first kept sending.

@@ -117,10 +117,10 @@ func (s *Session) SendAudio(packet []byte, duration time.Duration) {
 	})
 }
 
-// SendCapturedAudio sends one Opus packet whose first sample was captured age ago.
-func (s *Session) SendCapturedAudio(packet []byte, age time.Duration) {
+// SendCapturedAudio sends one Opus packet whose first sample was captured at captureTime.
+func (s *Session) SendCapturedAudio(packet []byte, captureTime time.Time) {
 	s.handleEvent(func(now time.Duration) {
-		capturedAt := now - max(age, 0)
+		capturedAt := computeCaptureTime(now, captureTime)
 		s.engine.SendAudio(now, wire.AudioPacket{CapturedAt: capturedAt, Payload: packet}, capturedAt)
 	})
 }

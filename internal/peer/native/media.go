@@ -25,8 +25,8 @@ func (m *mediaState) updateResolution(frame wire.Frame) {
 
 // Capture describes one picture before it is encoded.
 type Capture struct {
-	// Age is the time since the camera took the picture.
-	Age time.Duration
+	// Time is when the camera took the picture; zero for now.
+	Time time.Time
 	// Fingerprint is a hash of the pixels, or 0 if unknown.
 	Fingerprint uint64
 }
@@ -41,7 +41,10 @@ func (s *Session) PlanFrame(capture Capture) (engine.FramePlan, bool) {
 		return engine.FramePlan{}, false
 	}
 	now := s.getTime()
-	capturedAt := computeCaptureTime(now, capture.Age)
+	capturedAt := now
+	if !capture.Time.IsZero() {
+		capturedAt = computeCaptureTime(now, capture.Time)
+	}
 	plan, encode := s.engine.HandleCapture(now, engine.Capture{At: capturedAt, Fingerprint: capture.Fingerprint})
 	plan.Keyframe = plan.Keyframe || s.media.refusal != ""
 	return plan, encode

@@ -45,7 +45,7 @@ func (m *microphone) capturePackets() {
 		if endsWord && i.isNewest() {
 			i.record.RecordSpokenWord(m.capturedAt)
 		}
-		i.getClient().SendCapturedAudio(payload, now-m.capturedAt)
+		i.getClient().SendCapturedAudio(payload, time.Now().Add(m.capturedAt-now))
 	}
 	m.timer.Reset(m.capturedAt + m.duration - now)
 }
