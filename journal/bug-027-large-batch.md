@@ -26,3 +26,9 @@ list is complete: about 90 s for 400 records of 1 kB at 64 kbit/s. A socket that
 
 **Tests.** `TestRestartedPeerRejoinsBeforeALargeBatchHasArrived`, `TestLargeBatchCrossesANarrowLinkOnOneSocket` and
 `TestSessionEndDoesNotWaitBehindALargeBatch` in the simulation, and `TestPagesHaveEachRecordOnceThroughChangesAndNewSockets`.
+
+## A distant leader
+
+An independent model tester found that a first update of 2 MiB never arrived if it took over 500 ms from the leader to the gateway. The gateway repeated its attachment,
+the copies emptied the peer's budget, and the leader closed the socket. Changes that a socket has already been sent are now repeated only while that budget is nearly unused, and
+never close it. `TestRepeatedAttachmentNeitherCopiesALargeUpdateNorClosesItsSocket` shows it.

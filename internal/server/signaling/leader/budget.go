@@ -16,6 +16,8 @@ const (
 	requestBurst = 250 * time.Millisecond
 	// updateBurst lets a peer with a large state replace its socket several times in a row.
 	updateBurst = time.Second
+	// repetitionBurst replaces it for changes that the same socket has already been sent.
+	repetitionBurst = 100 * time.Millisecond
 	// commandWork is the fixed work of a log entry, and transferWork that of visiting one transfer.
 	commandWork, transferWork = 2 << 10, 4
 	// changeWork and rangeWork cover the allocations and the sorting, which cost more than the few encoded bytes.

@@ -20,6 +20,10 @@ func (s *session) sendMissingChanges(socket socketAddress, forward *nodewire.For
 	}
 	role, now := forward.Socket.Role, s.shard.config.Clock.Now()
 	work := &s.getBudgets(role).updates
+	// A gateway repeats its attachment while a large update is on its way. If that was lost, a later report asks again.
+	if p := s.getPeer(role); p.socket == socket && p.sentVersion > forward.KnownVersion && work.getDelay(now, repetitionBurst) > 0 {
+		return true
+	}
 	if delay := work.getDelay(now, updateBurst); delay > 0 {
 		s.sendMessage(socket, &wire.ServerMessage{Error: &wire.SocketError{
 			Code: wire.ErrorCode_NODE_OVERLOADED, RetryAfterMs: nodewire.ToMilliseconds(delay + TickInterval),

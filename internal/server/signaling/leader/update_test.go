@@ -1,13 +1,16 @@
 package leader
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -133,4 +136,26 @@ func TestRepeatedHellosPayForTheOutcomesThatTheyOmit(t *testing.T) {
 		field = f.openSocket(field.sessionID, field.hello)
 	}
 	require.Contains(t, field.socketError.GetMessage(), "limit of session state")
+}
+
+func TestRepeatedAttachmentNeitherCopiesALargeUpdateNorClosesItsSocket(t *testing.T) {
+	f := newFixture(t, Policy{})
+	field, expert := f.joinSession()
+	for id := range uint64(1900) {
+		offer := registrytest.NewOffer(id + 1)
+		offer.Offer.Metadata = []byte(`{"key":"` + strings.Repeat("x", 1000) + `"}`)
+		field.submitRequest(registrytest.NewChanges(offer))
+		f.advanceTime(TickInterval)
+	}
+	f.advanceTime(2 * time.Second)
+	counter := channelCounter{f.leaders[1].config.Network, map[mesh.Channel]int{}}
+	f.leaders[1].config.Network, f.losesPushes = counter, true
+	expert.socket.Close()
+	expert = f.openSocket(expert.sessionID, expert.hello)
+	f.advanceTime(900 * time.Millisecond)
+	require.Equal(t, 1, counter.counts[nodewire.GatewayChannel])
+	f.losesPushes = false
+	f.advanceTime(2 * wire.ReportInterval)
+	require.False(t, expert.isSilent, "the socket was closed")
+	require.Len(t, expert.transfers, 1900)
 }
