@@ -11,6 +11,22 @@ reservation while the session has joined, is neither ended nor `absent`, and has
 session would break the same promise for that one.
 
 **Cost.** One small message each way for each peer that is cut off, every 15 s. A full node refuses new sessions for up to 15 minutes after both peers of a call have vanished, and for 2 hours
-while one waits. The reservations of a node are lost when it restarts.
+while one waits.
 
 **Tests.** `TestPeerKeepsItsSocketCapacityThroughALongOutage` and `TestAbandonedSessionLosesItsSocketCapacity`.
+
+## A restart of the nodes
+
+An independent model tester then restarted the full nodes. They lost their reservations and admitted the waiting sessions, and 18 of 26 joined calls got no socket again.
+
+**Fix.** Once a second, and when its shards change, each leader announces the sockets that its sessions have or await. No gateway takes a new session while the sum reaches
+its own limit times the number of nodes. Reserving only a share of the awaited sockets at each node would not protect the one node that has restarted.
+
+**Failed attempt.** With only that, 10 calls were still displaced: the waiting peers' hellos arrived before any leader. A starting gateway now says that it lacks the
+demand, and a leader whose own shards are within a factor of 8 of the limit leaves the hello for its repetition. Those hellos then all passed at once, and overfilled the
+cluster by 4 sessions, so each node now takes only its share of the free capacity.
+
+**Cost.** One small message a second between any two nodes. A node with a lower limit than the others refuses new sessions early. In a busy cluster, a new session
+waits up to 1.7 s at a node that has just started.
+
+**Test.** `TestJoinedSessionKeepsItsSocketCapacityThroughARestartOfItsGateway`.

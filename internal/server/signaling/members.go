@@ -64,6 +64,9 @@ func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.Gateway
 	switch {
 	case message.CallResult != nil:
 		n.calls.deliverResult(message.CallResult)
+	case message.SocketDemand != nil:
+		nodeCount := len(n.replication.ListMembers())
+		n.callGateway(func() { n.gateway.RecordSocketDemand(from, *message.SocketDemand, nodeCount) })
 	case message.SetDraining != nil:
 		n.handleDrainCall(from, message)
 	case message.FreezeMinuteCount != 0:

@@ -52,8 +52,10 @@ type Node struct {
 	drainGuards nodewire.GuardTable
 
 	// leader belongs to the replication node's goroutine.
-	leader      *leader.Leader
-	leaderStats atomic.Pointer[nodewire.LeaderStats]
+	leader *leader.Leader
+	// announcedDemand does too.
+	announcedDemand demandAnnouncement
+	leaderStats     atomic.Pointer[nodewire.LeaderStats]
 
 	// gatewayCalls has exclusive access to gateway and its sockets.
 	gatewayCalls                      serializer
@@ -171,7 +173,7 @@ func (n *Node) openComponents() (err error) {
 	n.gateway = gateway.New(gateway.Config{
 		ShardCount: config.ShardCount, Keys: config.Keys, Network: incarnationNetwork{n}, Clock: clusterClock{n},
 		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
-		ListBridgeURLs: n.listBridgeURLs,
+		ListBridgeURLs: n.listBridgeURLs, NodeCount: len(config.Members),
 	})
 	n.router.Gateway, n.router.GetIncarnation = n.gateway, n.replication.GetIncarnation
 	return nil
@@ -197,7 +199,10 @@ func (n *Node) runTicker(interval time.Duration, tick func()) {
 func (n *Node) tickLeader() { n.callLeader(n.leader.Tick) }
 
 func (n *Node) tickGateway() {
-	n.callLeader(func() { n.leaderStats.Store(n.leader.GetStats()) })
+	n.callLeader(func() {
+		n.leaderStats.Store(n.leader.GetStats())
+		n.announceSocketDemand()
+	})
 	n.replication.SetImpaired(len(n.relays.SampleEndpoints(1)) == 0)
 	urls, regions := n.listClientURLs(), n.describeRegions()
 	n.callGateway(func() {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -43,7 +44,12 @@ type capacity struct {
 	// lostSockets holds the reservations of silent peers instead, and was last checked at checkedAt.
 	lostSockets map[clientKey]*lostSocket
 	checkedAt   time.Time
-	fastRetries *rate.Limiter
+	// demands holds the latest announcement of each leader, in a cluster of nodeCount nodes.
+	demands   map[mesh.NodeID]socketDemand
+	nodeCount int
+	// demandKnownAt is when all leaders since the start have announced theirs.
+	demandKnownAt time.Time
+	fastRetries   *rate.Limiter
 	// retryBacklogEnd advances by newRetryInterval for each refused new session.
 	retryBacklogEnd time.Time
 }
@@ -51,7 +57,7 @@ type capacity struct {
 func newCapacity(maxSocketCount int) *capacity {
 	return &capacity{
 		maxSocketCount: maxSocketCount, fastRetries: rate.NewLimiter(fastRetryRate, fastRetryRate),
-		lostSockets: map[clientKey]*lostSocket{},
+		lostSockets: map[clientKey]*lostSocket{}, demands: map[mesh.NodeID]socketDemand{},
 	}
 }
 

@@ -97,3 +97,11 @@ func TestSocketsWithoutHelloAreLimited(t *testing.T) {
 	require.False(t, f.openSocket().isClosed)
 	f.openSocket().requireRefused("without a hello")
 }
+
+func TestBurstOfNewSessionsGetsOnlyTheNodesShareOfTheClustersCapacity(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 12, NodeCount: 5})
+	f.RecordSocketDemand(firstLeader, 44, 5)
+	for _, expected := range []nodewire.Shedding{nodewire.Shedding_NO_SHEDDING, nodewire.Shedding_NO_SHEDDING, nodewire.Shedding_SHED_FIRST_PEER} {
+		require.Equal(t, expected, f.connectPeer().socket.identity.Shedding)
+	}
+}

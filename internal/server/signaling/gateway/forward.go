@@ -163,6 +163,9 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 
 // buildForward returns the socket's state with the given requests, and schedules its repetition.
 func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewire.Forward {
+	if !s.isAttached {
+		s.checkClusterCapacity(now)
+	}
 	forward := &nodewire.Forward{
 		Socket: s.identity, KnownVersion: s.knownVersion, SilenceMs: nodewire.ToMilliseconds(now.Sub(s.heardAt)),
 		UnfinishedTransfers: s.unfinishedTransfers, ReportNumber: s.reportNumber, PictureTimeMs: s.pictureTimeMs,

@@ -86,6 +86,8 @@ type Config struct {
 	// MaxSocketCount limits the sockets with a hello, and separately those without. It defaults to
 	// DefaultMaxSocketCount.
 	MaxSocketCount int
+	// NodeCount is the size of the cluster until [Gateway.RecordSocketDemand], or 0 if no leader announces a demand.
+	NodeCount int
 	// ResumeRate is also the burst size. It defaults to DefaultResumeRate.
 	ResumeRate int
 	// ListBridgeURLs, if not nil, returns the wire.TunnelKey.BridgeUrls for a browser.
@@ -121,6 +123,7 @@ type route struct {
 	// renewing holds the sockets whose renewals wait for the next tick, if the leader acceptsRenewals.
 	renewing        []*Socket
 	acceptsRenewals bool
+	hasHadLeader    bool
 }
 
 // New returns a gateway without sockets that knows no leader.
@@ -141,6 +144,7 @@ func New(config Config) *Gateway {
 		batches:       map[mesh.NodeID]*nodewire.LeaderMessage{},
 		stats:         nodewire.GatewayStats{ReceivedParts: map[string]*nodewire.Traffic{}},
 	}
+	g.capacity.nodeCount = config.NodeCount
 	for index := range g.routes {
 		g.routes[index].sockets = map[uint64]*Socket{}
 	}
@@ -197,6 +201,10 @@ func (g *Gateway) HandleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) 
 func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
 	now := g.readClock()
 	g.routes[shard].leader, g.routes[shard].acceptsRenewals = leader, false
+	if leader != 0 && !g.routes[shard].hasHadLeader {
+		g.routes[shard].hasHadLeader = true
+		g.capacity.recordFirstLeader(now)
+	}
 	g.resetLatencyBaselines()
 	for _, s := range sortSockets(g.routes[shard].sockets) {
 		s.beginAttachment(now)

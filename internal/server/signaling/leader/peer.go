@@ -68,6 +68,10 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 		s.sendError(socket, wire.ErrorCode_NODE_OVERLOADED, "the node is overloaded and refuses new sessions")
 		return
 	}
+	if s.leader.mayReachSocketLimit(identity.UncheckedSocketLimit) &&
+		isShed(s.registry.GetSession(identity.SessionId), nodewire.Shedding_SHED_UNJOINED) {
+		return // The gateway repeats the forward, and soon knows the demand.
+	}
 	if !identity.SessionKnown && s.refusesSession(identity.SessionId) {
 		s.sendError(socket, wire.ErrorCode_NODE_OVERLOADED, shardFullMessage)
 		return

@@ -350,6 +350,8 @@ type GatewayMessage struct {
 	Guard *CallGuard `protobuf:"bytes,5,opt,name=guard,proto3" json:"guard,omitempty"`
 	// With stats_call_id: asks for the freezes of this many minutes instead of the counters.
 	FreezeMinuteCount uint32 `protobuf:"varint,10,opt,name=freeze_minute_count,json=freezeMinuteCount,proto3" json:"freezeMinuteCount,omitempty"`
+	// The sockets that the sessions of the sender's shards have or await.
+	SocketDemand *uint64 `protobuf:"varint,11,opt,name=socket_demand,json=socketDemand,proto3,oneof" json:"socketDemand,omitempty"`
 	// As in LeaderMessage.
 	Incarnation uint64 `protobuf:"fixed64,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 }
@@ -402,6 +404,13 @@ func (x *GatewayMessage) GetFreezeMinuteCount() uint32 {
 	return 0
 }
 
+func (x *GatewayMessage) GetSocketDemand() uint64 {
+	if x != nil && x.SocketDemand != nil {
+		return *x.SocketDemand
+	}
+	return 0
+}
+
 func (x *GatewayMessage) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
@@ -419,6 +428,8 @@ type Socket struct {
 	Instance     *wire.Instance `protobuf:"bytes,4,opt,name=instance,proto3" json:"instance,omitempty"`
 	Sequence     uint64         `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	SessionKnown bool           `protobuf:"varint,6,opt,name=session_known,json=sessionKnown,proto3" json:"sessionKnown,omitempty"`
+	// The cluster's limit of sockets for new sessions, while a starting gateway does not know their demand. Otherwise 0.
+	UncheckedSocketLimit uint64 `protobuf:"varint,40,opt,name=unchecked_socket_limit,json=uncheckedSocketLimit,proto3" json:"uncheckedSocketLimit,omitempty"`
 	// Unix seconds.
 	TokenIssuedAt int64 `protobuf:"varint,7,opt,name=token_issued_at,json=tokenIssuedAt,proto3" json:"tokenIssuedAt,omitempty"`
 	// The gateway's state when the hello arrived.
@@ -479,6 +490,13 @@ func (x *Socket) GetSessionKnown() bool {
 		return x.SessionKnown
 	}
 	return false
+}
+
+func (x *Socket) GetUncheckedSocketLimit() uint64 {
+	if x != nil {
+		return x.UncheckedSocketLimit
+	}
+	return 0
 }
 
 func (x *Socket) GetTokenIssuedAt() int64 {
@@ -2050,6 +2068,7 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 	r.CallResult = protobuf_go_lite.CloneVTValue(m.CallResult)
 	r.SetDraining = protobuf_go_lite.ClonePtr(m.SetDraining)
 	r.Guard = protobuf_go_lite.CloneVTValue(m.Guard)
+	r.SocketDemand = protobuf_go_lite.ClonePtr(m.SocketDemand)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2070,6 +2089,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.Role = m.Role
 	r.Sequence = m.Sequence
 	r.SessionKnown = m.SessionKnown
+	r.UncheckedSocketLimit = m.UncheckedSocketLimit
 	r.TokenIssuedAt = m.TokenIssuedAt
 	r.Shedding = m.Shedding
 	r.Subject = m.Subject
@@ -2715,6 +2735,9 @@ func (this *GatewayMessage) EqualVT(that *GatewayMessage) bool {
 	if this.FreezeMinuteCount != that.FreezeMinuteCount {
 		return false
 	}
+	if !protobuf_go_lite.EqualPtr(this.SocketDemand, that.SocketDemand) {
+		return false
+	}
 	if this.Incarnation != that.Incarnation {
 		return false
 	}
@@ -2768,6 +2791,9 @@ func (this *Socket) EqualVT(that *Socket) bool {
 		return false
 	}
 	if this.Site != that.Site {
+		return false
+	}
+	if this.UncheckedSocketLimit != that.UncheckedSocketLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3860,6 +3886,11 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.SocketDemand != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.SocketDemand))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.FreezeMinuteCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreezeMinuteCount))
 		i--
@@ -3936,6 +3967,13 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.UncheckedSocketLimit != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UncheckedSocketLimit))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Site) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
@@ -5767,6 +5805,7 @@ func (m *GatewayMessage) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeMinuteCount)
+	n += protobuf_go_lite.SizeVarintPtr(1, m.SocketDemand)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
 	n += len(m.unknownFields)
 	return n
@@ -5793,6 +5832,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.DatesStart)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.UncheckedSocketLimit)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6842,6 +6882,16 @@ func (m *GatewayMessage) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SocketDemand", wireType)
+			}
+			var v uint64
+			v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SocketDemand = &v
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
@@ -7020,6 +7070,15 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Site = v
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedSocketLimit", wireType)
+			}
+			m.UncheckedSocketLimit = 0
+			m.UncheckedSocketLimit, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
