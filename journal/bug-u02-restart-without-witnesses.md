@@ -34,3 +34,7 @@ protocol has no quorum after 2 s, the replica continues its stored [generation](
 **Tests.** `TestThirdProcessRestartsWhileTwoNodesAreDown`, `TestProcessesOfARegionRestartWhileANodeOfAnotherIsDown`, `TestProcessWithAnOutdatedDiskDoesNotResume`,
 `TestRandomProcessRestartsLoseNoCommit` and `TestMarkerMatchesOnlyTheLatestDatabase`. The simulation's check that a starting replica has every earlier commit
 now exempts one that resumes its generation.
+
+**Still open.** An independent model tester stopped the second node during the third's fence. The replica has then announced a new generation, and can neither complete it nor return to the
+stored one. Resuming with the new one is unsafe: a second process with that ID may have completed a lower generation meanwhile, whose record the fence overwrites. A fix is left to try, in
+which peers keep the generation before the latest. `TestProcessResumesAfterAnInterruptedFence` is expected to fail.
