@@ -32,6 +32,9 @@ its log unless the log has it, which Raft guarantees within one history. A leade
 **Failed attempt.** Repeating the set once after `--assume-disk-intact` missed an undeclared rollback: a node that the lost history had removed from a
 shard stayed silent, and never got its replica back. It now reports the contradiction to the leader.
 
+**A regression.** An independent model tester found that the new term also replaced a newer member list which other surviving disks held. A leader that already knows a later
+version now commits it first; `TestForcedStartKeepsTheNewestSurvivingMemberList` shows it.
+
 **Cost.** After each election in the topology group, every node stores the topology once more. The order of topologies needs format 4.
 
 **Tests.** `TestMemberListOfALostHistoryIsIgnored` and `TestReplicaSetsOfALostHistoryDeleteNoReplica`.

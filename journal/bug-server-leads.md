@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| A relay's drain got 202 and never began | The command was lost with the relay's connection | The request waits for the relay's report, or returns 503, which the command retries | `TestDrainThatDoesNotReachItsRelayIsNotAccepted` |
+| A relay's drain got 202 and never began | The command was lost with the relay's connection | The request waits for a later report of the relay, or returns 503, which the command retries | `TestDrainThatDoesNotReachItsRelayIsNotAccepted` |
 | A node that was being removed was ready, although it refused every socket | Readiness asked only for membership | A leaving node is not ready | `TestLeavingNodeIsNotReady` |
 | A forced start waited for a mistyped member, which only the log named, after 30 s | | Its readiness names the silent members | `TestForcedStartWaitsForAMemberThatTheOlderDiskDoesNotKnow` |
 | A full node refused the new device of a joined session | The gateway took every hello without `session_known` for a new session | Within half of the reserve, the leader decides | `TestNewDeviceOfAJoinedSessionUsesTheReserveOfAFullNode` |

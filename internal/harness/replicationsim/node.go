@@ -23,6 +23,8 @@ type Node struct {
 	Records []raftlog.Record
 	// SyncDelay is the mean duration of the writes that start from now on.
 	SyncDelay time.Duration
+	// WasDiskCurrent is [core.Config.IsDiskCurrent] of the latest start.
+	WasDiskCurrent bool
 
 	cluster *Cluster
 	// pendingWrite is the write in progress.
@@ -52,10 +54,10 @@ func (n *Node) Start() {
 	var err error
 	n.Image, err = raftlog.Load(n.Records)
 	n.checkError(err)
-	isDiskCurrent := n.markedRecords != nil && reflect.DeepEqual(n.markedRecords, n.Records)
+	n.WasDiskCurrent = n.markedRecords != nil && reflect.DeepEqual(n.markedRecords, n.Records)
 	n.markedRecords = nil
 	n.Core, err = core.New(core.Config{
-		Options: options, ID: n.ID, Seed: c.Random.Uint64(), Disk: n.Image, IsDiskCurrent: isDiskCurrent,
+		Options: options, ID: n.ID, Seed: c.Random.Uint64(), Disk: n.Image, IsDiskCurrent: n.WasDiskCurrent,
 	})
 	n.checkError(err)
 	n.Schedule(c.DrawDuration(core.TickInterval), n.tick)

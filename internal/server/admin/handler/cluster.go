@@ -188,12 +188,13 @@ func (h *Handler) setDraining(request *http.Request) (any, error) {
 	return emptyResponse(http.StatusAccepted), h.waitForDrainReport(request.Context(), id, isDraining)
 }
 
-// waitForDrainReport waits until the relay id reports isDraining, since a command is lost with its connection.
+// waitForDrainReport waits until a new report of the relay id has isDraining, since a command is lost with its connection.
 func (h *Handler) waitForDrainReport(ctx context.Context, id string, isDraining bool) error {
 	ctx, cancel := context.WithTimeout(ctx, drainReportTimeout)
 	defer cancel()
-	for ticks := time.Tick(drainPollInterval); ; {
-		if status, _ := h.config.Node.GetRelayPool().GetStatus(id); status.Draining == isDraining {
+	for sentAt, ticks := time.Now(), time.Tick(drainPollInterval); ; {
+		elapsed := time.Since(sentAt)
+		if status, _ := h.config.Node.GetRelayPool().GetStatus(id); status.Draining == isDraining && status.ReportAge < elapsed {
 			return nil
 		}
 		select {

@@ -50,14 +50,19 @@ func (g *group) stopDivergedReplica(peer uint64) {
 // topologyTermFormatVersion is the first format whose announcements carry the term of the topology.
 const topologyTermFormatVersion = 4
 
-// confirmTopology gives the topology in the leader's state machine the leader's term, so that it replaces any of a lost history.
+// confirmTopology gives the topology in the leader's state machine the leader's term, so that it replaces any that a lost history brings later.
 func (c *Core) confirmTopology() {
 	g := c.getTopologyGroup()
 	if g.leadership == nil || c.format.Version < topologyTermFormatVersion {
 		return
 	}
 	machine := g.replica.machine.(*topologyMachine)
-	if machine.version > 0 && (c.topology.Term != g.leadership.term || c.topology.Version != machine.version) {
+	if c.topology.Version > machine.version && c.topology.Term < g.leadership.term {
+		// A surviving disk had a version that the group's logs have lost. A refused proposal is repeated with the next call.
+		surviving := c.topology.CloneVT()
+		surviving.Term = g.leadership.term
+		_ = g.leadership.enqueueProposal(proposal{command: schema.Encode(surviving)})
+	} else if machine.version > 0 && (c.topology.Term != g.leadership.term || c.topology.Version != machine.version) {
 		confirmed := &schema.Topology{}
 		c.recordFailure(confirmed.UnmarshalVT(machine.encoded))
 		confirmed.Term = g.leadership.term

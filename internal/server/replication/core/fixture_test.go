@@ -68,7 +68,7 @@ func (f *fixture) configureNode(node *replicationsim.Node, options *core.Options
 	options.NewStateMachine = func(shard core.ShardID) core.StateMachine {
 		log, previous := node.Image.GetLog(uint32(shard)), f.machines[replicaKey{node.ID, shard}]
 		// A replica that resumes the node's latest generation may lag, as a paused one does.
-		isResumed := previous != nil && previous.generation == log.GetStartedGeneration()
+		isResumed := node.WasDiskCurrent && previous != nil && previous.generation == log.GetStartedGeneration()
 		f.checkInvariant(isResumed || log.GetLastPosition().GetIndex() >= commitsAtStart[shard],
 			"a replica started without an earlier commit", node, shard)
 		machine := &digestMachine{fixture: f, node: node, shard: shard, generation: log.GetStartedGeneration()}

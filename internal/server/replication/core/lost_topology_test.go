@@ -91,3 +91,31 @@ func TestReplicaSetsOfALostHistoryDeleteNoReplica(t *testing.T) {
 		})
 	}
 }
+
+// The voters of the topology group lose the addition of a member, but the disks of other nodes have it.
+func TestForcedStartKeepsTheNewestSurvivingMemberList(t *testing.T) {
+	f := newLoadedFixture(t, 1, 7, 1)
+	f.commitRepeatedly(1)
+	histories, backups := slices.Clone(f.shards), map[core.NodeID][]raftlog.Record{}
+	for _, id := range f.Node(1).Image.GetTopology().Placements[1].Nodes {
+		backups[core.NodeID(id)] = slices.Clone(f.Node(core.NodeID(id)).Records)
+	}
+	for range 2 {
+		added, isAdded := f.AddNode(), false
+		f.changeMembership(f.Node(1), func() *core.MembershipChange { return f.Node(1).Core.AddMember(added.Member) }, func() { isAdded = true })
+		f.waitUntil("the addition", func() bool { return isAdded })
+	}
+	f.RunFor(time.Second)
+	crashNodes(f.Nodes)
+	f.shards, f.adjustOptions = histories, assumeDiskIntact
+	for id, backup := range backups {
+		f.Node(id).Records = backup
+	}
+	startNodes(f.Nodes)
+	f.commitRepeatedly(1)
+	f.RunFor(3 * blockedTime)
+	require.Len(t, f.Node(1).Core.ListMembers(), 9)
+	isAdded := false
+	f.addMember(f.Node(1), func() { isAdded = true })
+	f.waitUntil("a further addition", func() bool { return isAdded })
+}

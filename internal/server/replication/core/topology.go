@@ -159,10 +159,10 @@ type topologyMachine struct {
 	encoded []byte
 }
 
-// Apply accepts the topology in command if it has the next version.
+// Apply accepts the topology in command if it has the next version. From format 4, it may skip versions that the log has lost.
 func (m *topologyMachine) Apply(command []byte) any {
 	topology := &schema.Topology{}
-	if topology.UnmarshalVT(command) == nil && topology.Version == m.version+1 {
+	if topology.UnmarshalVT(command) == nil && (topology.Version == m.version+1 || topology.Term != 0 && topology.Version > m.version) {
 		return m.Restore(command)
 	}
 	return nil
