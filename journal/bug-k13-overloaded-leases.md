@@ -20,3 +20,5 @@ Those 15 s now count from when the last healthy reports were sent. `TestCallWith
 
 **No fix is possible for the lease.** Take a node that reads its input 7 s late. In one execution the call works, and in the other both peers lost power 6 s ago.
 The node has read the same messages in both, and must not show the second as healthy. So it shows both as `recovering`. `TestCallWithLateReportsStaysHealthy` is expected to fail.
+
+That argument covers only delays beyond the lease. From about 3 s, a lease already lapses between two reports. More frequent reports would narrow that range, but add to the load that causes it; this was not tried.

@@ -35,6 +35,8 @@ protocol has no quorum after 2 s, the replica continues its stored [generation](
 `TestRandomProcessRestartsLoseNoCommit` and `TestMarkerMatchesOnlyTheLatestDatabase`. The simulation's check that a starting replica has every earlier commit
 now exempts one that resumes its generation.
 
-**Still open.** An independent model tester stopped the second node during the third's fence. The replica has then announced a new generation, and can neither complete it nor return to the
-stored one. Resuming with the new one is unsafe: a second process with that ID may have completed a lower generation meanwhile, whose record the fence overwrites. A fix is left to try, in
-which peers keep the generation before the latest. `TestProcessResumesAfterAnInterruptedFence` is expected to fail.
+**An interrupted fence.** An independent model tester stopped the second node during the third's fence. The replica had announced a new generation, and could neither complete it nor return to the
+stored one. Resuming with the new one would be unsafe, since a second process with that ID may have completed a lower generation meanwhile. A current disk now keeps its generation through the
+whole protocol; `TestProcessResumesAfterAnInterruptedFence` shows it.
+
+**Left to try.** An independent review by a model noted that the argument above does not cover a planned reboot. A stopping node could leave its marker with the running peers.

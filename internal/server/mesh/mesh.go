@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// maxMessageBytes is the largest frame. It bounds the snapshot of one shard.
-	maxMessageBytes = 512 << 20
+	// MaxMessageBytes is the largest frame. It bounds the snapshot of one shard.
+	MaxMessageBytes = 512 << 20
 	// maxQueueBytes is the backlog of one queue at which Send refuses messages.
 	maxQueueBytes = 16 << 20
 	// maxConnections limits inbound connections: four times what 256 nodes open on four channels.
@@ -153,7 +153,7 @@ func (m *Mesh) getAddress(id NodeID) string {
 // Send queues payload, which the caller must not modify afterwards. It never
 // blocks and never calls a handler, even if to is the local node. It returns
 // false if to has no address, the queue is full, payload reaches
-// maxMessageBytes or the mesh is closed.
+// MaxMessageBytes or the mesh is closed.
 func (m *Mesh) Send(to NodeID, channel Channel, payload []byte) bool {
 	s := m.getSender(m.selectConnection(route{to, channel}))
 	if s != nil && s.link.isBroken.Load() {
@@ -166,7 +166,7 @@ func (m *Mesh) Send(to NodeID, channel Channel, payload []byte) bool {
 }
 
 func (m *Mesh) enqueue(s *sender, message queuedMessage) bool {
-	if s == nil || len(message.payload) >= maxMessageBytes || !s.enqueue(message) {
+	if s == nil || len(message.payload) >= MaxMessageBytes || !s.enqueue(message) {
 		m.droppedMessages.Add(1)
 		return false
 	}

@@ -34,7 +34,7 @@ const (
 	nodeMismatch
 )
 
-var errOversizedFrame = errors.New("mesh: frame exceeds maxMessageBytes")
+var errOversizedFrame = errors.New("mesh: frame exceeds MaxMessageBytes")
 
 func (s handshakeStatus) Error() string {
 	switch s {
@@ -82,7 +82,7 @@ func readFrame(reader *bufio.Reader) (payload []byte, isPing bool, err error) {
 		return nil, false, err
 	case header == pingHeader:
 		return nil, true, nil
-	case header-1 > maxMessageBytes:
+	case header-1 > MaxMessageBytes:
 		return nil, false, errOversizedFrame
 	}
 	payload = make([]byte, header-1)

@@ -65,10 +65,16 @@ func (f *fixture) configureNode(node *replicationsim.Node, options *core.Options
 		commitsAtStart[shard] = f.shards[shard].commitIndex
 	}
 	options.SnapshotBytes = 2048
+	// The cluster does not exist yet at the first start of its nodes, whose disks are empty.
+	var earliestResumption time.Duration
+	if f.Cluster != nil {
+		earliestResumption = f.Now() + 2*time.Second
+	}
 	options.NewStateMachine = func(shard core.ShardID) core.StateMachine {
 		log, previous := node.Image.GetLog(uint32(shard)), f.machines[replicaKey{node.ID, shard}]
 		// A replica that resumes the node's latest generation may lag, as a paused one does.
-		isResumed := node.WasDiskCurrent && previous != nil && previous.generation == log.GetStartedGeneration()
+		isResumed := node.WasDiskCurrent && f.Now() >= earliestResumption &&
+			previous != nil && previous.generation == log.GetStartedGeneration()
 		f.checkInvariant(isResumed || log.GetLastPosition().GetIndex() >= commitsAtStart[shard],
 			"a replica started without an earlier commit", node, shard)
 		machine := &digestMachine{fixture: f, node: node, shard: shard, generation: log.GetStartedGeneration()}

@@ -7,7 +7,7 @@ import (
 )
 
 // The restart protocol voids what earlier processes have done under a node's ID, but one of them may still run, with a
-// log that lacks what its successor acknowledges. So each start of a replica has a generation. Its fence stores that
+// log that lacks what its successor acknowledges. So each start on an unproven disk has a new generation. Its fence stores that
 // at a quorum, every Raft message repeats the generations that its sender knows, and messages of an earlier generation are
 // ignored. A majority that includes the earlier process also includes a node of that quorum, and so learns of the later one.
 

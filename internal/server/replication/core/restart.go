@@ -148,6 +148,10 @@ func (r *restart) evaluateReplies() {
 	case r.phase == phasePoll:
 		r.maxTerm = g.core.skipLostTerms(max(maxTerm, getFenceTerm(g.log.GetGenerations().FindGeneration(g.core.id))))
 		g.generation = g.core.computeGeneration(r.maxTerm + 1)
+		if g.mayKeepGeneration() {
+			// The replica can then still resume if it loses its quorum during the fence.
+			g.generation = g.log.GetStartedGeneration()
+		}
 		r.beginRound(phaseAlign)
 	case r.phase == phaseAlign:
 		g.storeGeneration(g.core.id, g.generation)

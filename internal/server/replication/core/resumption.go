@@ -15,12 +15,16 @@ const (
 	generationFormatVersion = 4
 )
 
+// mayKeepGeneration reports whether the log has all votes and acknowledgements of the node's latest known generation.
+func (g *group) mayKeepGeneration() bool {
+	c, generation := g.core, g.log.GetStartedGeneration()
+	return c.config.IsDiskCurrent && !c.config.AssumeDiskIntact && c.format.Version >= generationFormatVersion &&
+		!g.isDiverged && generation != 0 && generation == g.log.GetGenerations().FindGeneration(c.id)
+}
+
 func (r *restart) mayResume() bool {
 	g, c := r.group, r.group.core
-	generation := g.log.GetStartedGeneration()
-	if !c.config.IsDiskCurrent || c.config.AssumeDiskIntact || c.format.Version < generationFormatVersion ||
-		c.now-r.startTime < resumptionDelay || g.isDiverged ||
-		generation == 0 || generation != g.log.GetGenerations().FindGeneration(c.id) {
+	if c.now-r.startTime < resumptionDelay || !g.mayKeepGeneration() {
 		return false
 	}
 	voters := g.findLogReplicas().GetVoters()

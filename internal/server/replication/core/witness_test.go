@@ -106,16 +106,15 @@ func TestRandomProcessRestartsLoseNoCommit(t *testing.T) {
 }
 
 func TestProcessResumesAfterAnInterruptedFence(t *testing.T) {
-	knownissue.ExpectFailure(t, "three running nodes of five commit nothing")
-	f := newLoadedFixture(t, 1, 5, 1)
-	f.Node(1).Crash()
-	f.commitRepeatedly(1)
-	node := f.Node(3)
-	node.Kill()
-	node.Start()
-	f.Node(2).SyncDelay = 100 * time.Millisecond
-	log := node.Image.GetLog(0)
-	f.waitUntil("the fence", func() bool { return log.GetGenerations().FindGeneration(3) > log.GetStartedGeneration() })
-	f.Node(2).Crash()
-	require.True(t, f.commitWithin(0, 3*blockedTime), "three running nodes of five commit nothing")
+	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 20 * time.Millisecond {
+		f := newLoadedFixture(t, 1, 5, 1)
+		f.Node(1).Crash()
+		f.commitRepeatedly(1)
+		f.Node(3).Kill()
+		f.Node(3).Start()
+		f.Node(2).SyncDelay = 100 * time.Millisecond
+		f.RunFor(delay)
+		f.Node(2).Crash()
+		require.True(t, f.commitWithin(0, blockedTime), "node 2 stopped after %v", delay)
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -27,6 +28,8 @@ func TestJoinedSessionCannotGrowAShardBeyondOneCopy(t *testing.T) {
 	f.advanceTime(20 * time.Second)
 	require.Equal(t, wire.Status_DEGRADED, field.getServerStatus())
 	require.Equal(t, maxTotalSize, led.getSize())
+	const outboxAndLogSize = (32 + 48) << 20
+	require.Less(t, led.getSize()+outboxAndLogSize, mesh.MaxMessageBytes, "the shard exceeds the largest mesh message")
 
 	require.Equal(t, wire.Result_APPLIED, setIntent(leaving, &wire.Intent{Left: true}))
 	require.Equal(t, wire.Reason_USER_LEFT, leaving.endReason)
