@@ -76,9 +76,7 @@ void describe("durability", PARALLEL, (): void => {
     }, CHROMIUM));
 
   for (const browser of ["chromium", "firefox"] as const) {
-    // The failure is intermittent, so expectFailure cannot require it.
-    const todo = browser === "firefox" && "known issue: its files can stay stopped after the reload";
-    test(`${browser} keeps its call and its transfers through a full disk and a reload`, { todo }, (): Promise<void> =>
+    test(`${browser} keeps its call and its transfers through a full disk and a reload`, (): Promise<void> =>
       Environment.run(
         async (environment: Environment): Promise<void> => {
           const disk = new ProfileDisk(environment, "expert");
@@ -100,8 +98,7 @@ void describe("durability", PARALLEL, (): void => {
           assert.equal(await evaluateWithFile(expert, DIGEST_EXPRESSION), await computeDigest(scanPath));
         },
         { browsers: { field: "chromium", expert: browser } },
-      ),
-    );
+      ));
   }
 
   test("firefox keeps and receives files after a reload on a disk that another program had filled", (): Promise<void> =>
