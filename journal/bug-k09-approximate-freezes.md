@@ -25,6 +25,10 @@ An independent model tester found the first three on real processes.
 
 The last test's change of devices took just under 1 s and was estimated at 1.1 s, which is within the tolerance but adds a record. It now takes 2 s longer, and also runs with seven freezes.
 
+**A regression.** An independent model tester found that the second fix trusted a store before the registration. An expert that returned to its first device and left at once
+recorded all the time on the second as a freeze. The record now waits for the registration, and still ends at the leave.
+`TestLeavingOnAnEarlierDeviceRecordsNothingOfTheTimeOnAnother` shows it.
+
 ## The random test
 
 It allowed two approximate records in 150 seeds, whatever their cause. It now allows the mark only if neither program survived the freeze with timely knowledge of the
@@ -42,4 +46,5 @@ Seed 206 was the test's error: the picture returned 0.3 s before the run ended, 
 | Seed 1318 is like that, but a heartbeat did leave | A new instance withholds its first picture's time for 0.5 s. Sending it would, by reading, lose the first freeze instead of joining it, so nothing was changed. The random test fails such a seed | The same |
 | A node's clock steps while a freeze spans the expert's restart, and the record is short, long or missing | The store and the leader's estimate are dated by the nodes' wall clocks, and the later date wins. Not fixed: the estimate would need the shard clock | `TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact` |
 | The expert cannot report and changes devices, and the field peer restarts | The field peer could store what it relays; that was not built | `TestUnreportedFreezesOutliveBothPrograms` |
+| The call ends before the new device has a picture | Relayed freezes wait for it, because a heartbeat has room for one freeze. No fix was tried | `TestUnreportedFreezesOutliveANewDeviceThatGetsNoPicture` |
 | Both devices lose power in a working call | Nobody knows whether pictures followed the last report, unless the expert writes to disk throughout every call. A write every 1.5 s passed this test, but one of 300 random runs then recorded 19 s of moving picture without a mark, so it was dropped | `TestFreezeIsExactIfBothDevicesLosePower` |

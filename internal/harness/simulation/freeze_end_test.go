@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -244,5 +245,41 @@ func TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact(t *testing.T) {
 		sim.RunFor(4 * time.Second)
 		s.expert.restartProgram(2*time.Second, false)
 		sim.RunFor(3 * time.Second)
+	})
+}
+
+func TestLeavingOnAnEarlierDeviceRecordsNothingOfTheTimeOnAnother(t *testing.T) {
+	for _, duration := range []time.Duration{8 * time.Second, 25 * time.Second} {
+		runOnTwoDevices(func(sim *simulator, s *session, _ func(int)) {
+			s.field.setMutedAndPaused(false)
+			sim.RunFor(joinDuration)
+			for _, disk := range []*memoryfs.Disk{memoryfs.New(sim.Random), s.expert.getDisk()} {
+				sim.RunFor(duration)
+				closed := s.expert.getNewestInstance()
+				closed.handleEvent(closed.engine.Close)
+				sim.RunFor(100 * time.Millisecond)
+				s.expert.crashDevice(false)
+				s.expert.disks = append(s.expert.disks, disk)
+				s.expert.startInstance()
+			}
+			s.expert.leaveCall()
+			sim.RunFor(10 * time.Second)
+			for _, record := range sim.convertFreezes(s.listFreezeRecords()) {
+				assert.LessOrEqual(t, record.end-record.start, freezeTolerance, "the record %v", record)
+			}
+		})
+	}
+}
+
+func TestUnreportedFreezesOutliveANewDeviceThatGetsNoPicture(t *testing.T) {
+	knownissue.ExpectFailure(t, "the first freeze has no record")
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		s.replaceUnreportingExpert(3)
+		defer failMedia(sim, s.field)()
+		sim.runFault(10*time.Second, s.field.leaveCall)
+		sim.RunFor(10 * time.Second)
+		recorded := sim.convertFreezes(s.listFreezeRecords())
+		assert.Positive(t, s.listPictureGaps(0)[0].measureOverlap(recorded...), "the first freeze has no record")
 	})
 }

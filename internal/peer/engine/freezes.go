@@ -161,7 +161,7 @@ func (e *Engine) describeRoute(path wire.PathID) freezes.Route {
 // submitFreezes precedes submitIntent, so that a user's last freeze is recorded before the session ends.
 func (e *Engine) submitFreezes() {
 	if e.lifecycle == leaving && e.config.Role == wire.Role_EXPERT {
-		e.freezes.Finish(e.now)
+		e.freezes.HandleLeave(e.now, e.authority.GetGeneration())
 	}
 	outstanding := e.channel.GetRequest(slotFreezes)
 	if outstanding == nil && !e.channel.IsFree(e.now, slotFreezes) {

@@ -52,6 +52,8 @@ type Meter struct {
 	phase   meterPhase
 	// leavesFreezeToLeader is true if the call ended in a freeze whose start only the shard leader may know.
 	leavesFreezeToLeader bool
+	// leftAt is when the user left, or 0.
+	leftAt time.Duration
 	// evidenceAt is the time of the newest picture or other evidence, which route carried under grant.
 	evidenceAt time.Duration
 	route      Route
@@ -205,15 +207,28 @@ func (m *Meter) trackGrant(grant *wire.Grant) {
 	}
 }
 
+// HandleLeave follows the user's leave, and is repeated until generation is not 0. Only the registration
+// shows whether another device has had pictures since the stored one.
+func (m *Meter) HandleLeave(now time.Duration, generation uint64) {
+	if m.leftAt = cmp.Or(m.leftAt, now); m.phase == awaitingFirst && generation == 0 {
+		m.leavesFreezeToLeader = true
+		return
+	}
+	m.earlier.checkGeneration(generation)
+	m.Finish(now)
+}
+
 // Finish ends the measurement when the call ends. A freeze in progress is reported as unfinished.
 func (m *Meter) Finish(now time.Duration) {
 	_, isStartKnown := m.earlier.findLastPicture(m.clock.originMs)
 	if m.isFrozen() || m.phase == awaitingFirst && isStartKnown {
-		m.endFreeze(now)
+		m.endFreeze(cmp.Or(m.leftAt, now))
 		m.ended.Unfinished, m.ended.EndedBy = true, wire.FreezeEnd_CALL_ENDED
 	}
 	m.Flush()
-	m.leavesFreezeToLeader = m.leavesFreezeToLeader || m.phase == awaitingFirst && !isStartKnown
+	if m.phase == awaitingFirst {
+		m.leavesFreezeToLeader = !isStartKnown
+	}
 	m.phase = finished
 }
 

@@ -1,6 +1,7 @@
 package freezes
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (m *Meter) UpdateState(state *wire.PeerState, progress Progress) bool {
 	var current storedState
 	switch isWaiting := m.phase == awaitingFirst && m.earlier.hadPicture; {
 	case isWaiting || m.isFrozen():
-		current = storedState{progress.Now, true}
+		current = storedState{cmp.Or(m.leftAt, progress.Now), true}
 	case m.phase == measuring && (progress.IsStopping || m.evidenceAt-progress.AnsweredAt >= wire.MinFreezeDuration):
 		current.gapEnd = m.evidenceAt
 	}
