@@ -201,6 +201,8 @@ func TestSendClaimsNoFileOfASessionThatNoLongerExists(t *testing.T) {
 	s.startReceiver()
 	s.startSender(path, "--end-session").requireExit(0, "sent scan.bin")
 	s.cluster = startCluster(t, localcluster.Settings{})
+	// Until its first session, a new cluster awaits a restore.
+	newCommandSession(t, s.cluster).connectPeer(token.RoleField, client.Config{})
 	s.startSender(path).requireExit(1, "the session has ended")
 }
 
