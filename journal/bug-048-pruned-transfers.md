@@ -25,3 +25,6 @@ completion and cancellation, and answers a repeated offer with that outcome, wit
 hash that includes the file's digest. A list at the receiver was rejected: it fails when
 the receiver changes its store too, and the registry would record a second transfer. The IDs cost 8 bytes each until the session is deleted, and count toward
 the shard's quota for offers. `TestOfferFromAnotherStoreDoesNotDuplicateAPrunedFile` and `TestRepeatedOfferKeepsAPrunedCompletionOrCancellation` show it.
+
+An independent model tester found that the first version kept no store with a pruned completion, so `receive` in another directory printed "received"
+for it, as in bug 51. The IDs are now kept for each receiving store.

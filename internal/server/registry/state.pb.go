@@ -252,8 +252,8 @@ type Session struct {
 	// The shard clock at the creation; 0 before format 4.
 	CreatedClockMs uint64 `protobuf:"varint,28,opt,name=created_clock_ms,json=createdClockMs,proto3" json:"createdClockMs,omitempty"`
 	// From format 4: the sorted IDs of the completed and of the cancelled transfers whose records have been pruned.
-	PrunedCompletions   []uint64 `protobuf:"fixed64,40,rep,packed,name=pruned_completions,json=prunedCompletions,proto3" json:"prunedCompletions,omitempty"`
-	PrunedCancellations []uint64 `protobuf:"fixed64,41,rep,packed,name=pruned_cancellations,json=prunedCancellations,proto3" json:"prunedCancellations,omitempty"`
+	PrunedCompletions   []*PrunedCompletions `protobuf:"bytes,40,rep,name=pruned_completions,json=prunedCompletions,proto3" json:"prunedCompletions,omitempty"`
+	PrunedCancellations []uint64             `protobuf:"fixed64,41,rep,packed,name=pruned_cancellations,json=prunedCancellations,proto3" json:"prunedCancellations,omitempty"`
 	// That of Update, sorted.
 	LostCancellations []uint64 `protobuf:"fixed64,42,rep,packed,name=lost_cancellations,json=lostCancellations,proto3" json:"lostCancellations,omitempty"`
 }
@@ -432,7 +432,7 @@ func (x *Session) GetCreatedClockMs() uint64 {
 	return 0
 }
 
-func (x *Session) GetPrunedCompletions() []uint64 {
+func (x *Session) GetPrunedCompletions() []*PrunedCompletions {
 	if x != nil {
 		return x.PrunedCompletions
 	}
@@ -449,6 +449,33 @@ func (x *Session) GetPrunedCancellations() []uint64 {
 func (x *Session) GetLostCancellations() []uint64 {
 	if x != nil {
 		return x.LostCancellations
+	}
+	return nil
+}
+
+// The pruned transfers that one store has received.
+type PrunedCompletions struct {
+	unknownFields []byte
+	StoreId       string   `protobuf:"bytes,1,opt,name=store_id,json=storeId,proto3" json:"storeId,omitempty"`
+	Ids           []uint64 `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+}
+
+func (x *PrunedCompletions) Reset() {
+	*x = PrunedCompletions{}
+}
+
+func (*PrunedCompletions) ProtoMessage() {}
+
+func (x *PrunedCompletions) GetStoreId() string {
+	if x != nil {
+		return x.StoreId
+	}
+	return ""
+}
+
+func (x *PrunedCompletions) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
 	}
 	return nil
 }
@@ -1084,7 +1111,7 @@ func (m *Session) CloneVT() *Session {
 	r.VersionGaps = protobuf_go_lite.CloneVTSlice(m.VersionGaps)
 	r.EpochGaps = protobuf_go_lite.CloneVTSlice(m.EpochGaps)
 	r.Freezes = protobuf_go_lite.CloneVTValue(m.Freezes)
-	r.PrunedCompletions = protobuf_go_lite.CloneSlice(m.PrunedCompletions)
+	r.PrunedCompletions = protobuf_go_lite.CloneVTSlice(m.PrunedCompletions)
 	r.PrunedCancellations = protobuf_go_lite.CloneSlice(m.PrunedCancellations)
 	r.LostCancellations = protobuf_go_lite.CloneSlice(m.LostCancellations)
 	if len(m.unknownFields) > 0 {
@@ -1094,6 +1121,23 @@ func (m *Session) CloneVT() *Session {
 }
 
 func (m *Session) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *PrunedCompletions) CloneVT() *PrunedCompletions {
+	if m == nil {
+		return (*PrunedCompletions)(nil)
+	}
+	r := new(PrunedCompletions)
+	r.StoreId = m.StoreId
+	r.Ids = protobuf_go_lite.CloneSlice(m.Ids)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *PrunedCompletions) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1436,7 +1480,7 @@ func (this *Session) EqualVT(that *Session) bool {
 	if this.CreatedClockMs != that.CreatedClockMs {
 		return false
 	}
-	if !protobuf_go_lite.EqualSlice(this.PrunedCompletions, that.PrunedCompletions) {
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.PrunedCompletions, that.PrunedCompletions, func() *PrunedCompletions { return &PrunedCompletions{} }) {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.PrunedCancellations, that.PrunedCancellations) {
@@ -1450,6 +1494,28 @@ func (this *Session) EqualVT(that *Session) bool {
 
 func (this *Session) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Session)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PrunedCompletions) EqualVT(that *PrunedCompletions) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StoreId != that.StoreId {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Ids, that.Ids) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PrunedCompletions) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*PrunedCompletions)
 	if !ok {
 		return false
 	}
@@ -1988,13 +2054,17 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.PrunedCompletions) > 0 {
 		for iNdEx := len(m.PrunedCompletions) - 1; iNdEx >= 0; iNdEx-- {
-			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.PrunedCompletions[iNdEx]))
+			size, err := m.PrunedCompletions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
 		}
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.PrunedCompletions)*8))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc2
 	}
 	if m.CreatedClockMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedClockMs))
@@ -2186,6 +2256,51 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Id) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Id)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PrunedCompletions) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PrunedCompletions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PrunedCompletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Ids) > 0 {
+		for iNdEx := len(m.Ids) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Ids[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Ids)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.StoreId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.StoreId)
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2897,9 +3012,24 @@ func (m *Session) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MinTokenIssuedAt)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MaxTokenIssuedAt)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.CreatedClockMs)
-	n += protobuf_go_lite.SizeFixed64Packed(2, m.PrunedCompletions)
+	for _, e := range m.PrunedCompletions {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.PrunedCancellations)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.LostCancellations)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PrunedCompletions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.StoreId)
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.Ids)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3640,39 +3770,18 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 		case 40:
-			if wireType == 1 {
-				var v uint64
-				var _v64 uint64
-				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				v = uint64(_v64)
-				m.PrunedCompletions = append(m.PrunedCompletions, v)
-			} else if wireType == 2 {
-				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				iNdEx = packedStart
-				var elementCount int
-				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
-				if elementCount != 0 && len(m.PrunedCompletions) == 0 {
-					m.PrunedCompletions = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					var _v64 uint64
-					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-					if err != nil {
-						return err
-					}
-					v = uint64(_v64)
-					m.PrunedCompletions = append(m.PrunedCompletions, v)
-				}
-			} else {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PrunedCompletions", wireType)
 			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.PrunedCompletions = append(m.PrunedCompletions, &PrunedCompletions{})
+			if err := m.PrunedCompletions[len(m.PrunedCompletions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 41:
 			if wireType == 1 {
 				var v uint64
@@ -3740,6 +3849,92 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostCancellations", wireType)
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PrunedCompletions) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PrunedCompletions: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PrunedCompletions: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.StoreId = v
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.Ids = append(m.Ids, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.Ids) == 0 {
+					m.Ids = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.Ids = append(m.Ids, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ids", wireType)
 			}
 		default:
 			iNdEx = preIndex

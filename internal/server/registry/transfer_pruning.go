@@ -19,7 +19,7 @@ func (m *mutation) pruneTransfers() {
 		switch {
 		case m.format < format4:
 		case pruned.State == wire.TransferState_TRANSFER_COMPLETED:
-			m.session.PrunedCompletions = insertSorted(m.session.PrunedCompletions, pruned.Id)
+			m.session.addPrunedCompletion(pruned)
 		case pruned.State == wire.TransferState_TRANSFER_CANCELLED:
 			m.session.PrunedCancellations = insertSorted(m.session.PrunedCancellations, pruned.Id)
 		}
@@ -29,18 +29,35 @@ func (m *mutation) pruneTransfers() {
 // restorePrunedTransfer reports whether offer repeats a pruned completion or cancellation,
 // and then records that outcome again. It records no event, because the outcome has had its own.
 func (m *mutation) restorePrunedTransfer(sender wire.Role, offer *wire.TransferChange) bool {
-	_, isCompleted := slices.BinarySearch(m.session.PrunedCompletions, offer.Id)
+	storeID, isCompleted := m.session.findPrunedCompletion(offer.Id)
 	_, isCancelled := slices.BinarySearch(m.session.PrunedCancellations, offer.Id)
 	if m.format < format4 || !isCompleted && !isCancelled {
 		return false
 	}
 	transfer := m.addRecord(sender, offer)
 	if transfer.State = wire.TransferState_TRANSFER_CANCELLED; isCompleted {
-		transfer.State, transfer.Saved = wire.TransferState_TRANSFER_COMPLETED, transfer.File.ListChunks()
+		transfer.State, transfer.Saved, transfer.StoreId = wire.TransferState_TRANSFER_COMPLETED, transfer.File.ListChunks(), storeID
 	}
 	m.markChanged(&transfer.Version)
 	m.loadTransferIndex().markFinished(transfer)
 	return true
+}
+
+func (s *Session) addPrunedCompletion(pruned *wire.Transfer) {
+	index := slices.IndexFunc(s.PrunedCompletions, func(list *PrunedCompletions) bool { return list.StoreId == pruned.StoreId })
+	if index < 0 {
+		index, s.PrunedCompletions = len(s.PrunedCompletions), append(s.PrunedCompletions, &PrunedCompletions{StoreId: pruned.StoreId})
+	}
+	s.PrunedCompletions[index].Ids = insertSorted(s.PrunedCompletions[index].Ids, pruned.Id)
+}
+
+func (s *Session) findPrunedCompletion(id uint64) (storeID string, isFound bool) {
+	for _, list := range s.PrunedCompletions {
+		if _, isFound := slices.BinarySearch(list.Ids, id); isFound {
+			return list.StoreId, true
+		}
+	}
+	return "", false
 }
 
 func insertSorted(ids []uint64, id uint64) []uint64 {

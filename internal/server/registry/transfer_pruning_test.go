@@ -43,4 +43,5 @@ func TestRepeatedOfferKeepsAPrunedCompletionOrCancellation(t *testing.T) {
 		require.Equal(t, expected, f.FindTransfer(f.getSession(), id).State)
 		require.Equal(t, f.getSession().SizeVT(), f.MeasureSession(f.getSession()))
 	}
+	require.Equal(t, f.getSession().GetPeer(expert).Instance.StoreId, f.FindTransfer(f.getSession(), completedID).StoreId)
 }
