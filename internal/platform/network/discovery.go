@@ -41,6 +41,8 @@ type device struct {
 	// addresses carry the length of their subnets.
 	addresses []netip.Prefix
 	routes    []systemRoute
+	// isWWAN is true if the system classifies the device as mobile broadband.
+	isWWAN bool
 }
 
 // systemState is one reading of the system's tables. It is immutable.
@@ -83,6 +85,7 @@ func listDevices() []device {
 		if found.Flags&net.FlagRunning == 0 || isUnrouted {
 			continue
 		}
+		found.isWWAN = found.hasDefaultRoute() && isWWANDevice(systemInterface)
 		// Addrs fails if the device was removed after it was listed.
 		addresses, _ := found.Addrs()
 		for _, address := range addresses {
@@ -121,9 +124,16 @@ func (d device) hasDefaultRoute() bool { return slices.ContainsFunc(d.routes, sy
 
 // isVPN recognizes a VPN by the halves of a default route, or by the names that common ones give their devices.
 func (d device) isVPN() bool {
-	hasPrefix := func(prefix string) bool { return strings.HasPrefix(strings.ToLower(d.Name), prefix) }
 	return slices.ContainsFunc(d.routes, func(route systemRoute) bool { return route.destination.Bits() == 1 }) ||
-		slices.ContainsFunc([]string{"tun", "utun", "wg", "ipsec", "tailscale", "cscotun", "gpd"}, hasPrefix)
+		d.hasNamePrefix("tun", "utun", "wg", "ipsec", "tailscale", "cscotun", "gpd")
+}
+
+func (d device) isModem() bool {
+	return d.isWWAN || d.hasNamePrefix("ww", "rmnet", "ccmni", "pdp_ip")
+}
+
+func (d device) hasNamePrefix(prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(strings.ToLower(d.Name), prefix) })
 }
 
 // getSortKey orders devices by: a default route, the system's own choice, the metric, IPv4 before IPv6.
@@ -165,7 +175,10 @@ func rankUplinks(devices []device, defaultSources []netip.Addr) []Uplink {
 			ranked.routes = slices.DeleteFunc(slices.Clone(ranked.routes), systemRoute.isDefault)
 		}
 		uplink := ranked.buildUplink(defaultSources)
-		if uplink.HasDefaultRoute() && len(uplinks) > 0 {
+		// A modem that the system prefers to another default route needs the lower cost to keep that order.
+		isSoleModem := ranked.isModem() &&
+			!slices.ContainsFunc(devices, func(d device) bool { return d.Name != ranked.Name && d.hasDefaultRoute() })
+		if uplink.HasDefaultRoute() && (len(uplinks) > 0 || isSoleModem) {
 			uplink.Cost = wire.CostBackup
 		}
 		if len(uplink.Addresses) > 0 {

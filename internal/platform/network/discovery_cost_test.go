@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -17,7 +16,18 @@ func TestNoUplinkBypassesAFullVPN(t *testing.T) {
 }
 
 func TestModemIsNotUnmeteredWithoutWiFi(t *testing.T) {
-	knownissue.ExpectFailure(t, "the modem counts as unmetered")
 	uplinks := rankUplinks([]device{buildDevice("wwan0", "10.1.0.2/24", "0.0.0.0/0", 700)}, parseAddresses("10.1.0.2"))
 	require.NotEqual(t, wire.CostUnmetered, uplinks[0].Cost, "the modem counts as unmetered")
+}
+
+func TestSoleUplinkIsABackupOnlyIfItIsAModem(t *testing.T) {
+	for name, expected := range map[string]wire.UplinkCost{
+		"wwp0s20u4": wire.CostBackup, "rmnet_data0": wire.CostBackup, "Mobilfunk": wire.CostBackup,
+		"wlan0": wire.CostUnmetered, "eth0": wire.CostUnmetered,
+	} {
+		sole := buildDevice(name, "10.1.0.2/24", "0.0.0.0/0", 700)
+		sole.isWWAN = name == "Mobilfunk"
+		bridge := buildDevice("docker0", "172.17.0.1/16", "172.17.0.0/16", 0)
+		require.Equal(t, expected, rankUplinks([]device{bridge, sole}, parseAddresses("10.1.0.2"))[0].Cost, name)
+	}
 }

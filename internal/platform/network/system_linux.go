@@ -4,12 +4,19 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"os"
+	"strings"
 	"syscall"
 )
 
 // bindToDevice needs no privilege since Linux 5.7.
 func bindToDevice(descriptor uintptr, device net.Interface, _ netip.Addr) error {
 	return syscall.BindToDevice(int(descriptor), device.Name)
+}
+
+func isWWANDevice(device net.Interface) bool {
+	properties, err := os.ReadFile("/sys/class/net/" + device.Name + "/uevent")
+	return err == nil && strings.Contains(string(properties), "DEVTYPE=wwan\n")
 }
 
 // listRoutes reads every routing table, since policy routing keeps default routes outside the main one.

@@ -11,3 +11,5 @@ import (
 func bindToDevice(uintptr, net.Interface, netip.Addr) error { return errors.ErrUnsupported }
 
 func listRoutes() ([]systemRoute, error) { return nil, errors.ErrUnsupported }
+
+func isWWANDevice(net.Interface) bool { return false }

@@ -11,6 +11,13 @@ import (
 // bindToDevice has nothing to do: under the strong host model of Windows, the bound address selects the interface.
 func bindToDevice(uintptr, net.Interface, netip.Addr) error { return nil }
 
+func isWWANDevice(device net.Interface) bool {
+	// The IANA interface types wwanPP and wwanPP2.
+	const type3GPP, type3GPP2 = 243, 244
+	row := windows.MibIfRow{Index: uint32(device.Index)}
+	return windows.GetIfEntry(&row) == nil && (row.Type == type3GPP || row.Type == type3GPP2)
+}
+
 func listRoutes() ([]systemRoute, error) {
 	var table *windows.MibIpForwardTable2
 	if err := windows.GetIpForwardTable2(windows.AF_UNSPEC, &table); err != nil {

@@ -104,7 +104,7 @@ type Route struct {
 }
 
 // GetCost returns the higher cost of the route's two uplinks.
-func (r *Route) GetCost() wire.UplinkCost { return max(r.uplink.cost, r.remoteCost) }
+func (r *Route) GetCost() wire.UplinkCost { return max(r.uplink.rankedCost, r.remoteCost) }
 
 // GetUplink returns the name of the local interface.
 func (r *Route) GetUplink() string { return r.uplink.name }
@@ -156,7 +156,7 @@ func (r *Route) BuildHeader(now time.Duration, mode packet.Mode) packet.Header {
 	}
 	return packet.Header{
 		Mode:        mode,
-		Cost:        r.uplink.cost,
+		Cost:        r.uplink.rankedCost,
 		UplinkIndex: r.uplink.index,
 		Route:       uint32(r.Key.Route),
 		Sequence:    r.history.packets.GetEnd(),

@@ -117,6 +117,7 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 	}
 	route.uplink = t.acquireUplink(info.Uplink, info.Cost)
 	t.routes = append(t.routes, route)
+	t.updateRankedCosts()
 	route.uplink.trial.handleNewRoute(now, route)
 }
 
@@ -136,6 +137,7 @@ func (t *Table) RemoveRoute(key Key) {
 		t.best = nil
 	}
 	t.releaseUplink(route.uplink)
+	t.updateRankedCosts()
 }
 
 // FindRoute returns the route with key, or nil.

@@ -17,8 +17,9 @@ type uplink struct {
 	// index differs among the uplinks that have routes, if there are at most packet.UplinkIndexCount.
 	index      uint8
 	routeCount int
-	cost       wire.UplinkCost
-	loss       bandwidth.LossCounter
+	// cost is the stated one, and rankedCost the one by which both peers select routes.
+	cost, rankedCost wire.UplinkCost
+	loss             bandwidth.LossCounter
 	// leader is the best ranked route, or nil.
 	leader *Route
 	trial  streamTrial
@@ -29,6 +30,18 @@ func (t *Table) SetUplinkCost(name string, cost wire.UplinkCost) {
 	t.uplinkCosts[name] = min(cost, wire.CostMetered)
 	if found := t.findUplink(name); found != nil {
 		found.cost = t.uplinkCosts[name]
+	}
+	t.updateRankedCosts()
+}
+
+// updateRankedCosts ranks a backup as unmetered while no other uplink has routes. A route has the higher cost of its
+// two ends, so the backup would otherwise hide the difference between the other peer's uplinks.
+func (t *Table) updateRankedCosts() {
+	for _, uplink := range t.uplinks {
+		uplink.rankedCost = uplink.cost
+		if uplink.cost == wire.CostBackup && uplink.routeCount == len(t.routes) {
+			uplink.rankedCost = wire.CostUnmetered
+		}
 	}
 }
 

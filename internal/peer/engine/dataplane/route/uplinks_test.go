@@ -25,3 +25,17 @@ func TestUplinksThatComeAndGoKeepDistinctIndexesAndTheirCosts(t *testing.T) {
 	}
 	require.Len(t, table.uplinks, 1+maxUnusedUplinkCount)
 }
+
+func TestSoleBackupHidesNoCostOfTheOtherPeer(t *testing.T) {
+	table := NewTable(Config{})
+	table.SetPaths([]*wire.Path{{Id: 1}})
+	table.AddRoute(0, 1, transport.Route{ID: 1, Uplink: "modem", Cost: wire.CostBackup})
+	modem := table.FindRoute(Key{1, 1})
+	require.Equal(t, wire.CostUnmetered, modem.GetCost())
+	table.AddRoute(0, 1, transport.Route{ID: 2, Uplink: "wifi"})
+	require.Equal(t, wire.CostBackup, modem.GetCost())
+	table.RemoveRoute(Key{1, 2})
+	require.Equal(t, wire.CostUnmetered, modem.GetCost())
+	table.SetUplinkCost("modem", wire.CostMetered)
+	require.Equal(t, wire.CostMetered, modem.GetCost())
+}
