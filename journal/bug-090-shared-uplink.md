@@ -26,3 +26,20 @@ significant.
 **Test.** `TestTenCallsOnOneCellularLinkDoNotStall` in `internal/peer/engine/dataplane`.
 `TestSixteenCallsOnOneCellularLinkDoNotStall` and `TestFourUploadsOnOneSatelliteLinkStallOnNoSeed` show what is left, and are
 expected to fail.
+
+## Why sixteen calls compete, and what has not cured it
+
+Traces show the cause. For the first half of its test time, a drain keeps a least rate of 260 kbit/s, which is more than each call's share. Its limit also stops at 65% of
+the earlier rate. So the queue stays level, every call takes that for a flow that ignores delay, and all return together to the rates that built the queue.
+Cells are the mean stall of the worst call in seconds, with the number of seeds. No variant is kept.
+
+| Variant | 16 calls on 4 Mbit/s | 8 on 2 Mbit/s | Objection |
+|---|---|---|---|
+| None | 5.3 (8) | 1.2 (8) | |
+| A second, deeper drain before a small share competes | 0.6 (8) | 3.0 (8) | Worse for eight calls |
+| A share under 14% and 615 kbit/s competes from its drained rate | 1.4 (24) | 0.8 (12) | One seed of ten calls stalled for 36 s, and `batches-cubic` became worse. On 8 seeds it had shown no stall |
+| The same under 400 kbit/s | 3.5 (16) | | It misses the uploads |
+| The least rate falls with the square of the earlier rate | 0 (24) | 0.2 (12) | Fewer fresh frames than the next; not run on the corpus |
+| The least rate is at most 42% of the earlier rate | 0.1 (24) | 0 (12) | Seed 5 of the full satellite site has 96.9% of fresh frames, against a bound of 97 |
+
+The last variant is the one to continue with. The corpus found no family worse, but on only 16 held-out cases each, and the fresh frames of ten calls fell from 97% to 93%.

@@ -22,3 +22,6 @@ Their p1 of fresh frames fell from 96.4% to 94.5%. Larger scales and WebRTC were
 **Cost.** A full relay of 2 Gbit/s holds up to 50 MB of packets instead of 12.5 MB.
 
 **Test.** `TestSessionsThatFillARelayDoNotFreezeItsResidents`, whose model takes the relay's constant. Two tests of the egress state the queue's length, and now state the new one as exactly.
+
+**An earlier test, restored.** `TestFullRelayWithOneQueueDropsLittle` has one FIFO of 50 ms and a bound of 1%. Seed 5 still drops 1.24%, and is expected to fail.
+The guess that 200 ms would cure this model too was wrong: four seeds then drop nothing, but seed 3 drops 2.1%.

@@ -219,9 +219,13 @@ func BenchmarkOutage(b *testing.B) {
 
 // measureFullRelay moves 15 sessions onto a relay that 25 others nearly fill.
 func measureFullRelay(s *simulation) metrics {
+	return measureFullEgress(s, func(link *linkmodel.Link) relayEgress { return linkmodel.NewFlowQueues(link) })
+}
+
+func measureFullEgress(s *simulation, newEgress func(*linkmodel.Link) relayEgress) metrics {
 	const rate = 46 * mbps
 	relay := linkmodel.NewLink(s.Scheduler, properties{Rate: rate, QueueBytes: int(rate) / 8 / 20})
-	queues := linkmodel.NewFlowQueues(relay)
+	queues := newEgress(relay)
 	var sessions []*session
 	for index := range 40 {
 		access := s.newUplink(

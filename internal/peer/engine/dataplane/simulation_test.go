@@ -77,8 +77,7 @@ func (s *simulation) requireNoError(err error) {
 type uplink struct {
 	up, down *linkmodel.Link
 	// relay, if set, is a further link for the field peer's relayed packets, and returnRelay for the expert's.
-	// Like a relay's egress, it has a queue for each sender.
-	relay, returnRelay *linkmodel.FlowQueues
+	relay, returnRelay relayEgress
 	cost               wire.UplinkCost
 	// batches, if set, makes each burst of the field peer arrive at once.
 	batches *batchModel
