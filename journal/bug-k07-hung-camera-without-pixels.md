@@ -23,8 +23,11 @@ Decoding does not help either. These are x264's decoded pictures of a still scen
 times, so any rule gives both the same status. `TestHungAndWorkingCamerasCanEncodeToEqualBytes` keeps that evidence.
 
 **Partial fix.** A keyframe is quantized afresh, so noise changes some of its coefficients. Two consecutive H.264 keyframes with equal slice data now begin a repetition,
-which lasts until a different keyframe or a frame larger than any between the two. A flat scene, under a quarter of a bit for each pixel, is exempt. So is a looped recording,
-in which most frames exceed 1/128 of the keyframe. VP8 is left out, because libvpx spent 1/18 of a keyframe on each frame of a hung camera.
+if every frame between them is as small as one that skips all macroblocks. It lasts until a different keyframe or a larger frame. A flat scene, under a quarter of a bit for each
+pixel, is exempt. VP8 is left out, because libvpx spent 1/18 of a keyframe on each frame of a hung camera.
+
+The first version required only half of the frames to be small, so as to cover encoders that refine a still picture, as x264 does under CRF. An independent model tester showed that
+it called a blinking panel frozen. Those encoders are therefore not covered.
 
 **Cost.** One copy of the newest keyframe. A noiseless still source, such as a forwarded screen, now needs `StillContent`, as it does with a fingerprint.
 

@@ -17,21 +17,19 @@ const (
 	sliceTrailerSize = 2
 	// maxPixelsPerByte excludes a flat scene, whose keyframes have too few coefficients for noise to change one.
 	maxPixelsPerByte = 32
-	// emptyFrameDivisor is the least ratio of a keyframe's size to that of a frame that only refines it.
-	emptyFrameDivisor = 128
+	// skippedPixelsPerByte bounds the data of a frame that skips every macroblock.
+	skippedPixelsPerByte = 32768
 )
 
 // RepetitionDetector finds H.264 frames that encode an earlier picture again. The noise of a working sensor can vanish
 // from predicted frames, but changes some coefficient of a detailed keyframe. So only equal keyframes begin a repetition.
 // The zero value is ready to use.
 type RepetitionDetector struct {
-	// keyframe holds the slices of the newest keyframe, which have keyframeSize bytes.
-	keyframe     [][]byte
-	keyframeSize int
-	// group describes the frames since that keyframe.
-	group struct{ frameCount, emptyCount, maxSize int }
-	// maxRepeatedSize is the size of the largest frame between the last two keyframes, or 0 if the picture changes.
-	maxRepeatedSize int
+	// keyframe holds the slices of the newest keyframe. It is nil once a later frame may have changed the picture.
+	keyframe [][]byte
+	// maxSkippedSize is the size of a frame that skips every macroblock of that keyframe.
+	maxSkippedSize int
+	isRepeating    bool
 }
 
 // AddFrame takes the encoder's next frame, and reports whether it repeats an earlier picture.
@@ -41,30 +39,22 @@ func (d *RepetitionDetector) AddFrame(frame wire.Frame) (isRepeated bool) {
 	case frame.Keyframe:
 		d.addKeyframe(frame)
 	default:
-		_, size := listSlices(frame.Payload, h264.NALUTypeNonIDR)
-		if d.group.frameCount++; size <= d.keyframeSize/emptyFrameDivisor {
-			d.group.emptyCount++
-		}
-		if d.group.maxSize = max(d.group.maxSize, size); size > d.maxRepeatedSize+maxSliceHeaderSize {
-			d.maxRepeatedSize = 0
+		if _, size := listSlices(frame.Payload, h264.NALUTypeNonIDR); size > d.maxSkippedSize {
+			*d = RepetitionDetector{}
 		}
 	}
-	return d.maxRepeatedSize > 0
+	return d.isRepeating
 }
 
 func (d *RepetitionDetector) addKeyframe(frame wire.Frame) {
-	var next RepetitionDetector
-	next.keyframe, next.keyframeSize = listSlices(frame.Payload, h264.NALUTypeIDR)
-	for index, slice := range next.keyframe {
-		next.keyframe[index] = h264.EmulationPreventionRemove(slice)
+	keyframe, size := listSlices(frame.Payload, h264.NALUTypeIDR)
+	for index, slice := range keyframe {
+		keyframe[index] = h264.EmulationPreventionRemove(slice)
 	}
 	resolution, found := ParseResolution(frame)
-	isDetailed := found && next.keyframeSize*maxPixelsPerByte >= resolution.Width*resolution.Height
-	// A looped recording also has equal keyframes, but motion between them.
-	if isDetailed && 2*d.group.emptyCount > d.group.frameCount && slices.EqualFunc(d.keyframe, next.keyframe, hasEqualData) {
-		next.maxRepeatedSize = d.group.maxSize
-	}
-	*d = next
+	pixelCount := resolution.Width * resolution.Height
+	d.isRepeating = found && size*maxPixelsPerByte >= pixelCount && slices.EqualFunc(d.keyframe, keyframe, hasEqualData)
+	d.keyframe, d.maxSkippedSize = keyframe, len(keyframe)*maxSliceHeaderSize+pixelCount/skippedPixelsPerByte
 }
 
 // listSlices returns the NAL units of unitType, and the sum of their sizes.

@@ -77,7 +77,7 @@ const sensorNoise = "noise=alls=2:allf=t"
 
 func TestEqualKeyframesRevealAHungCamera(t *testing.T) {
 	for _, options := range []string{
-		"-qp 28 -preset ultrafast", "-qp 24 -preset veryfast", "-qp 28 -preset ultrafast -slices 4",
+		"-qp 28 -preset ultrafast", "-qp 24 -preset veryfast", "-qp 28 -preset ultrafast -slices 4", "-qp 28 -preset ultrafast -g 1",
 	} {
 		frames := encodeCamera(t, sensorNoise+":enable='not(between(n,30,149))'", options)
 		faults := listFaults(frames, false)
@@ -93,6 +93,13 @@ func TestWorkingCameraOnAStillSceneIsNotFrozen(t *testing.T) {
 		for _, options := range []string{"-qp 28 -preset ultrafast", "-qp 40 -preset ultrafast", "-crf 28 -preset veryfast"} {
 			require.NotContains(t, listFaults(encodeCamera(t, filter, options), false), wire.Reason_CAPTURE_FROZEN, "%s %s", filter, options)
 		}
+	}
+}
+
+func TestNoiselessPictureThatBlinksBetweenEqualKeyframesIsNotFrozen(t *testing.T) {
+	for _, size := range []int{16, 80} {
+		filter := fmt.Sprintf("drawbox=w=%d:h=%[1]d:c=red:t=fill:enable='between(mod(n,20),5,14)'", size)
+		require.NotContains(t, listFaults(encodeCamera(t, filter, "-qp 28 -preset ultrafast"), false), wire.Reason_CAPTURE_FROZEN)
 	}
 }
 
