@@ -15,6 +15,7 @@ Chromium's shared mode `readwrite-unsafe` was rejected, because it would let the
 file's size again.
 
 **Cost.** The file waits for 2 to 3 s. It cannot be deleted until the first tab runs or closes. A tab that is stopped inside an IndexedDB transaction
-still blocks the second one, until the browser aborts that transaction.
+still blocks the second one, until the browser aborts that transaction. That is the likely cause of 2 blocked takeovers in 17 with a real SIGSTOP.
+While the disk is full, Chromium cannot read an overlay, so that file is not listed. At first it hid every file, as an independent model tester found.
 
 **Tests.** "saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts`, the late write in `session-store.test.ts`, and `web/test/unit/extents.test.ts`.

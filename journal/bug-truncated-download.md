@@ -10,13 +10,13 @@ success despite the `Content-Length`.
 **Fix.** Firefox downloads an object URL, which needs no script: of the stored file, or of a temporary copy of an archive. `waitUntil` was rejected, because its
 limit only moves the failure. Copying single files too was tried, and kept the user from moving a file off a full disk.
 
-If the copy of an archive fails, Firefox gets a `Blob` of ZIP headers and references to the stored files. It is only the fallback, because deleting a file
-before the download has reached it breaks that download. The page refuses the deletion for the time that 5 MB/s would take.
-
-**Cost.** In Firefox, an archive's download starts only after all its files have been read once.
+**Cost.** In Firefox, an archive needs its size on the disk twice, and its download starts after the copy.
 
 **Test.** "a download in Firefox is whole although its page closes and its service worker stops" in
-`web/test/browser/call-page-files.test.ts`, and "Download all in Firefox needs no space for a temporary copy".
+`web/test/browser/call-page-files.test.ts`.
 
 **A regression of this fix.** In Firefox, a file counts as being downloaded for 2 s, but its row kept the Delete button, which was then refused.
 The Firefox test of an expired link in `storage.test.ts` failed on that. The row now changes when the download starts.
+
+**Failed attempt to avoid the copy.** Without space, Firefox got a `Blob` of ZIP headers and references to the stored files. An independent model tester reloaded
+the page, which released the download's Web Lock, and pressed Delete all. The archive stopped at 8 of 40 MB, and the files were gone. The change was undone.

@@ -2,7 +2,6 @@
 
 import { openStoredFile, setStoredFileEvictable, type StoredFile } from "../src/index.js";
 import { sleep } from "../src/loading.js";
-import { buildArchiveBlob } from "./archive-blob.js";
 import {
   formatFileKey,
   makePathsUnique,
@@ -22,8 +21,6 @@ const FRAME_LIFETIME_MS = 60_000;
 
 /** How long Firefox gets to open a stored file, after which a deletion no longer affects its download. */
 const FILE_OPEN_DELAY_MS = 2000;
-/** The rate of a slow disk. */
-const DOWNLOAD_BYTES_PER_MS = 5000;
 
 /** After "started", the download no longer needs the stored files. A page cannot see whether it is then saved. */
 export type DownloadOutcome = "started" | "interrupted";
@@ -62,14 +59,6 @@ async function downloadCopy(request: DownloadRequest): Promise<DownloadOutcome> 
   return downloadBlob(copy, request.fileName);
 }
 
-/** The browser opens each stored file only when it reaches it, so they stay protected for the time of a slow download. */
-async function downloadWithoutCopy({ entries, fileName }: DownloadRequest): Promise<DownloadOutcome> {
-  const archive = await buildArchiveBlob(entries);
-  downloadBlob(archive, fileName);
-  await sleep(FILE_OPEN_DELAY_MS + archive.size / DOWNLOAD_BYTES_PER_MS);
-  return "started";
-}
-
 function downloadBlob(content: Blob, fileName: string): DownloadOutcome {
   const href = URL.createObjectURL(content);
   Object.assign(document.createElement("a"), { href, download: fileName }).click();
@@ -80,8 +69,7 @@ function downloadBlob(content: Blob, fileName: string): DownloadOutcome {
 /** Firefox stops a service worker soon after its page has closed, and saves the truncated response as a whole file. */
 async function downloadInFirefox(request: DownloadRequest): Promise<DownloadOutcome> {
   const [entry, ...others] = request.entries;
-  if (!entry || others.length > 0)
-    return downloadCopy(request).catch((): Promise<DownloadOutcome> => downloadWithoutCopy(request));
+  if (!entry || others.length > 0) return downloadCopy(request);
   // A copy would keep the user from moving a file off a full disk.
   downloadBlob(entry.input, request.fileName);
   await sleep(FILE_OPEN_DELAY_MS);

@@ -44,7 +44,7 @@ export function announceRefusal({ role, sessionId }: Session): void {
 export function watchRefusals(session: Session): void {
   let replacedTime = -Infinity;
   session.on("status", ({ status, reason }: Status): void => {
-    hasRunCall ||= status === "healthy" || reason === "peer_absent";
+    hasRunCall ||= status === "healthy" || status === "paused" || reason === "peer_absent";
     if (reason === "replaced") replacedTime = Date.now();
     if (reason === "unauthorized") announceRefusal(session);
   });

@@ -2,7 +2,7 @@
 
 import { broadcastChange } from "./changes.js";
 import { recoverStoredFiles } from "./crash-recovery.js";
-import { ignoreMissing } from "./errors.js";
+import { ignoreMissing, logFailure } from "./errors.js";
 import { getMarkTime, setMark } from "./eviction-marks.js";
 import {
   classifyEntries,
@@ -66,14 +66,16 @@ async function readStoredSession(directory: FileSystemDirectoryHandle): Promise<
   const { receivedIds, unfinishedNames } = await classifyEntries(directory);
   const files: StoredFile[] = [];
   for (const transferId of receivedIds) {
-    const stored = await readStoredFile(directory, transferId);
+    // On a full disk Chromium cannot read an overlay, which must not hide the other files.
+    const stored = await readStoredFile(directory, transferId).catch(logFailure(`read transfer ${transferId}`));
     // A removal that fails in Firefox can still erase the content.
     if (stored && stored.data.size === stored.file.size) files.push(stored.file);
   }
   files.sort((first: StoredFile, second: StoredFile): number => second.receivedAt - first.receivedAt);
   let unfinishedBytes = 0;
   for (const name of unfinishedNames)
-    if (name !== getOverlayMarkerName(name)) unfinishedBytes += (await readOverlaidEntry(directory, name))?.size ?? 0;
+    if (name !== getOverlayMarkerName(name))
+      unfinishedBytes += (await readOverlaidEntry(directory, name).catch(logFailure(`read ${name}`)))?.size ?? 0;
   return { ...parseKey(directory.name), isOpen: await isSessionOpen(directory.name), files, unfinishedBytes };
 }
 

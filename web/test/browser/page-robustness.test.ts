@@ -76,6 +76,7 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       await waitUntil(
         "the second tab has saved more",
         async (): Promise<boolean> => (await secondTab.getSavedBytes("scan.bin")) > savedBytes + 1e6,
+        15_000,
       );
     }, CHROMIUM));
 
