@@ -31,7 +31,7 @@ recorded all the time on the second as a freeze. The record now waits for the re
 
 ## The random test
 
-It allowed two approximate records in 150 seeds, whatever their cause. It now allows the mark only if neither program survived the freeze with timely knowledge of the
+It allowed two approximate records in 150 seeds, whatever their cause. It keeps that cap, and now allows the mark only if neither program survived the freeze with timely knowledge of the
 last picture. A first attempt to remove marks trusted every start that the leader had confirmed, and recorded 3 s of moving picture behind a long queue: the
 confirmation came from the same late heartbeat. Only a start that the expert announced itself now removes the mark, as in seed 829.
 

@@ -6,8 +6,11 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/wire"
@@ -165,8 +168,9 @@ func (s *session) checkRandomFreezes(clockOffsets []time.Duration) (differences 
 	return append(differences, compareGaps(seen, recorded, exempt)...)
 }
 
-// runRandomFreezes returns the differences of one seed. If stepsNodeClocks, those steps accompany its faults.
-func runRandomFreezes(seed uint64, stepsNodeClocks bool, timeline io.Writer) (differences []string) {
+// runRandomFreezes returns the differences of one seed, and its number of approximate records.
+// If stepsNodeClocks, those steps accompany its faults.
+func runRandomFreezes(seed uint64, stepsNodeClocks bool, timeline io.Writer) (differences []string, approximateCount int) {
 	sim := newSimulator(seed, timeline)
 	chosen := newSessionConfig(drawElement[time.Duration](sim, 5, 40, 300)*time.Millisecond, 5*time.Millisecond)
 	sim.runScript(config{nodeCount: 3, relayCount: 2, sessions: []sessionConfig{chosen}}, func() {
@@ -200,14 +204,18 @@ func runRandomFreezes(seed uint64, stepsNodeClocks bool, timeline io.Writer) (di
 		// TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact shows the known issue of that combination.
 		if clockOffsets == nil || len(s.expert.instances) == 1 {
 			differences = s.checkRandomFreezes(clockOffsets)
+			_, approximateCount = s.compareFreezeRecords()
 		}
 	})
-	return differences
+	return differences, approximateCount
 }
 
 func checkRandomFreezeSeeds(t *testing.T, stepsNodeClocks bool) {
+	var totalApproximateCount atomic.Int64
 	checkSeed := func(seed uint64, timeline io.Writer) {
-		if differences := runRandomFreezes(seed, stepsNodeClocks, timeline); differences != nil {
+		differences, approximateCount := runRandomFreezes(seed, stepsNodeClocks, timeline)
+		totalApproximateCount.Add(int64(approximateCount))
+		if differences != nil {
 			t.Errorf("seed %d: %s", seed, strings.Join(differences, "; "))
 		}
 	}
@@ -216,6 +224,7 @@ func checkRandomFreezeSeeds(t *testing.T, stepsNodeClocks bool) {
 	} else {
 		forEachSeed(t, func(seed uint64) { checkSeed(seed, nil) })
 	}
+	assert.LessOrEqual(t, totalApproximateCount.Load(), int64(*seedCount/100+1), "the mark must stay an exception")
 }
 
 func TestFreezeRecordsMatchUnderRandomFaults(t *testing.T) { checkRandomFreezeSeeds(t, false) }
