@@ -6,6 +6,7 @@ import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
 import { openPanel } from "./panel-view.js";
 import { askQuestion } from "./question.js";
 import { describeActionError } from "./status-texts.js";
+import { throttleRendering } from "./throttle.js";
 
 /** Limits the cost of a batch of thousands of files. */
 const RENDER_DELAY_MS = 200;
@@ -49,9 +50,12 @@ export class BatchView {
       this.toast.hidden = this.batch.computeTotals().counts.unfinished === 0;
       openPanel();
     };
-    session.on("settings", (): void => {
-      if (!this.row.hidden) this.renderRow();
-    });
+    session.on(
+      "settings",
+      throttleRendering((): void => {
+        if (!this.row.hidden) this.renderRow();
+      }),
+    );
     addEventListener("pagehide", (): void => {
       if (this.isRenderDue) this.saveBatch();
     });

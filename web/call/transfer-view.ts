@@ -7,6 +7,7 @@ import { describeImportError, describeTransfer } from "./file-texts.js";
 import { isPhoto, showThumbnail } from "./photo-view.js";
 import { describeActionError } from "./status-texts.js";
 import type { StoredView } from "./stored-view.js";
+import { throttleRendering } from "./throttle.js";
 
 /** The parts of the list, from the top. */
 const GROUP_NAMES = ["failed", "moving", "waiting", "finished"] as const;
@@ -37,9 +38,13 @@ export class TransferView {
     this.incomingBatch = new BatchView(session, false);
     findElement("#transfers").append(...this.groupStarts);
     session.on("transfer", (transfer: Transfer): void => this.handleTransfer(transfer));
-    session.on("settings", (): void => {
-      for (const { row, transfer } of this.rows.values()) if (canBeStopped(transfer)) this.renderRow(row, transfer);
-    });
+    // An action on a whole batch changes the settings once for each file.
+    session.on(
+      "settings",
+      throttleRendering((): void => {
+        for (const { row, transfer } of this.rows.values()) if (canBeStopped(transfer)) this.renderRow(row, transfer);
+      }),
+    );
     const input = findElement("#files") as HTMLInputElement;
     findElement("#choose-files").onclick = (): void => input.click();
     input.onchange = (): void => {
