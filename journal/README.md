@@ -256,9 +256,11 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [An archive of all files could not be extracted](bug-archive-path-conflict.md)
 - [An operator's large read delayed other calls](bug-backup-stall.md)
 - [One blocked read stopped every outgoing file](bug-blocked-source-read.md)
+- [A browser's close overtook a cancellation](bug-cancel-overtaken-by-close.md)
 - [The drain of a stopping relay could be cancelled](bug-cancel-stopping-relay.md)
 - [`--check` accepted settings that a start refused](bug-check-differs.md)
 - [Bug: a restart voided an announced cancellation or pause](bug-choice-voided-by-restart.md)
+- [The test of cleared site data failed once](bug-cleared-site-data-test.md)
 - [Clearing the site's data stopped all files of a call](bug-cleared-site-data.md)
 - [A change of leader forgot that a peer had closed](bug-closure-lost-at-failover.md)
 - [A concurrent `generate` restores a retired key](bug-concurrent-rotate.md)
@@ -269,12 +271,15 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [The test of two relays with one ID failed now and then](bug-duplicate-relay-test.md)
 - [Format 3 commands applied differently from the released build](bug-format-3-rules.md)
 - [One report made a leader commit 50 times a second](bug-freeze-commit-loop.md)
+- [The inspection test failed now and then](bug-frozen-tab-test.md)
 - [A changed file of a full batch failed at the limit](bug-full-batch-changed-file.md)
 - [send failed although every file had arrived](bug-full-state-directory.md)
 - [Half-joined sessions took every socket](bug-half-joined-deadlock.md)
 - [A forgotten offline tab took the call](bug-hidden-offline-tab.md)
+- [A hidden tab could resume a call long after its replacement](bug-hidden-tab-resumes-call.md)
 - [A frozen disk never failed its transfer](bug-hung-disk.md)
 - [Bug: choices about ended transfers filled the intent](bug-intent-overflow.md)
+- [The network check's test failed now and then](bug-interface-not-running-test.md)
 - [K1: one short outage opened two attempts](bug-k01-second-wait-after-short-outage.md)
 - [K2: webhook events are dropped while the outbox is half empty](bug-k02-outbox-share.md)
 - [Saved chunks are deleted after 7 days although the session lives](bug-k03-abandoned-chunks.md)
@@ -283,28 +288,36 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Replicas could diverge in silence](bug-k05-diverged-replicas.md)
 - [K6: invalid load runs reported invariants 3, 5 and 7](bug-k06-invariants-under-lag.md)
 - [K7 in browsers: a hung camera without a fingerprint, and a player in a closed shadow tree](bug-k07-browser-hidden-freezes.md)
-- [K7: a hung camera without a fingerprint is healthy in Go (open)](bug-k07-hung-camera-without-pixels.md)
+- [K7: a hung camera without a fingerprint is healthy in Go (partly fixed)](bug-k07-hung-camera-without-pixels.md)
 - [K8 in browsers: the player undid a pause, and a slow camera leaks one](bug-k08-browser-pauses.md)
+- [K8: paused or muted media in Go (partly fixed)](bug-k08-paused-media-in-go.md)
 - [Freeze records around restarts](bug-k09-approximate-freezes.md)
 - [K10: a browser lost speech, or understated its delay, without a report](bug-k10-browser-speech.md)
-- [K11: stalls on long routes were noticed late (partly fixed)](bug-k11-deadlines-on-long-routes.md)
+- [K11: stalls on long routes were noticed late](bug-k11-deadlines-on-long-routes.md)
 - [Sessions that moved onto a full relay stalled its residents](bug-k12-full-relay.md)
 - [Overloaded nodes let joined sessions lose their leases](bug-k13-overloaded-leases.md)
-- [K14: four faults of a browser's paths, all still open](bug-k14-browser-paths.md)
+- [K13: a refused relay fallback blocks the rejoin (open)](bug-k13-refused-fallback.md)
+- [K14: faults of a browser's paths](bug-k14-browser-paths.md)
+- [Blocked UDP healed slowly between a browser and a Go peer](bug-k14-go-peer-standby.md)
+- [K14: a gap of 32,768 packets broke a browser's path](bug-k14-srtp-gap.md)
 - [A replaced process disturbed its successor](bug-k15-replaced-process.md)
 - [One shard without a leader made every node not ready](bug-k16-leaderless-readiness.md)
-- [An empty registry ends sessions, and a restore revives them (open)](bug-k17-restore-and-ended-sessions.md)
+- [An empty registry ends sessions, and a restore revives them (partly open)](bug-k17-restore-and-ended-sessions.md)
 - [K18: media could bypass a VPN, and a lone modem is unmetered (partly fixed)](bug-k18-vpn-and-modem.md)
 - [Small sessions grew a shard beyond what can be copied](bug-large-shard.md)
+- [A large session could not be ended through another node](bug-large-write-result.md)
 - [A late listener missed the newest value of a topic](bug-late-message-listener.md)
 - [Four faults in adding, replacing, removing and draining nodes](bug-member-commands.md)
 - [Freeze searches miss sessions beside a node of a457f88](bug-mixed-listing.md)
 - [A file could not be published below a mount point](bug-mounted-subdirectory.md)
 - [A moving picture was recorded as a freeze](bug-moving-picture-recorded-as-freeze.md)
 - [send ignored new metadata for a delivered file](bug-new-metadata.md)
+- [The example receiver dropped an offer while the cluster awaited a restore](bug-offer-dropped-before-restore.md)
 - [An empty node joined the cluster that a restore had replaced](bug-old-majority-boots.md)
+- [An old token read a later session with its ID](bug-old-token-reads-successor.md)
 - [An outage was shown as a closed program](bug-outage-shown-as-absent.md)
 - [A partial or empty backup replaced a complete one](bug-partial-backup.md)
+- [Pause all on a large batch blocked the page](bug-pause-all-blocks-page.md)
 - [The two users pointed at different paused pictures](bug-paused-pictures-differ.md)
 - [A pause shortened the retention of a later end](bug-paused-retention.md)
 - [A node's restart sent waiting sessions to the end of the queue](bug-queue-position-lost.md)
@@ -313,15 +326,18 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [New sessions used up the hellos of resuming peers](bug-resume-rate.md)
 - [`rotate` reports success for a key that it does not control](bug-rotate-overridden-key.md)
 - [Delete removed the file of another call](bug-same-file-in-two-calls.md)
+- [A restarted sender reported 0 saved bytes](bug-saved-bytes-after-restart.md)
+- [Leads about the signaling nodes](bug-server-leads.md)
 - [A rolling upgrade from bfc521f cut new nodes off from old ones](bug-shared-connections-in-format-3.md)
 - [A short retention deletes a transfer that has no outcome](bug-short-retention.md)
 - [A node that started on a full disk answered nothing](bug-start-on-full-disk.md)
 - [Bug: a suspension during the join delayed the first step to 42 s](bug-step-deadline-after-suspension.md)
-- [A suspended tab blocks its file in the second tab (open)](bug-suspended-tab-file.md)
+- [A suspended tab blocked its file in the second tab](bug-suspended-tab-file.md)
 - [A working call of a large shard expires](bug-sweep-starvation.md)
 - [Firefox saved a truncated download as complete](bug-truncated-download.md)
 - [The peers disagree while the receiver is cut off at the end](bug-u01-unconfirmed-outcome.md)
-- [A third node cannot restart while two are down (open)](bug-u02-restart-without-witnesses.md)
+- [A third node cannot reboot while two are down (open)](bug-u02-restart-without-witnesses.md)
+- [One client saturated a shard's leader within its budgets](bug-undercharged-work.md)
 - [Unreadable sources stopped the readable ones](bug-unreadable-batch-blocks-files.md)
 - [One unreadable block stopped a partial file for good](bug-unreadable-block.md)
 - [A cancellation was lost between two runs of send](bug-unreported-cancellation.md)
