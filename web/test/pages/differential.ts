@@ -10,10 +10,7 @@ declare global {
 }
 
 class Differential {
-  readonly connection = new RTCPeerConnection({
-    bundlePolicy: "max-bundle",
-    iceServers: [{ urls: "stun:relay.example.test:3478" }],
-  });
+  connection: RTCPeerConnection = this.createConnection();
   readonly frameCounts: Record<ElementName, number> = { source: 0, sdk: 0, reference: 0 };
   readonly elements: Record<ElementName, HTMLVideoElement> = {
     source: this.createElement("source"),
@@ -25,18 +22,19 @@ class Differential {
 
   constructor() {
     session.attachPlayer(this.elements.sdk);
-    const received = new MediaStream();
-    this.connection.ontrack = ({ track }: RTCTrackEvent): void => {
-      received.addTrack(track);
-      this.elements.reference.srcObject = received;
-    };
+  }
+
+  replaceConnection(): void {
+    this.connection.close();
+    this.connection = this.createConnection();
   }
 
   /** The field peer calls it without `remote`, and gets the offer. The expert passes that, and gets the answer. */
   async describeConnection(remote?: RTCSessionDescriptionInit): Promise<RTCSessionDescriptionInit> {
     const { connection } = this;
+    const [[audio = "audio"], [video = "video"]] = [this.published.getAudioTracks(), this.published.getVideoTracks()];
     if (remote) await connection.setRemoteDescription(remote);
-    else for (const kind of ["audio", "video"]) connection.addTransceiver(kind, { direction: "sendonly" });
+    else for (const source of [audio, video]) connection.addTransceiver(source, { direction: "sendonly" });
     const gathering = Promise.withResolvers<undefined>();
     connection.onicecandidate = ({ candidate }: RTCPeerConnectionIceEvent): void => {
       if (!candidate || candidate.type === "srflx") gathering.resolve(undefined);
@@ -64,8 +62,26 @@ class Differential {
     if (opensCamera) await this.publishTrack(await openCardCamera((): CardOptions => this.card));
   }
 
+  /** Makes a still source deliver one more frame. */
+  repeatCard(): void {
+    this.card = { ...this.card };
+  }
+
   readPicture(name: ElementName): CardPicture | null {
     return readCard(this.elements[name]);
+  }
+
+  private createConnection(): RTCPeerConnection {
+    const connection = new RTCPeerConnection({
+      bundlePolicy: "max-bundle",
+      iceServers: [{ urls: "stun:relay.example.test:3478" }],
+    });
+    const received = new MediaStream();
+    connection.ontrack = ({ track }: RTCTrackEvent): void => {
+      received.addTrack(track);
+      this.elements.reference.srcObject = received;
+    };
+    return connection;
   }
 
   private createElement(name: ElementName): HTMLVideoElement {

@@ -5,13 +5,14 @@ import type { ElementName } from "../pages/differential.js";
 import type { CardOptions, CardPicture, Color } from "../pages/test-card.js";
 import { bundlePageScript, type Environment } from "./environment.js";
 import { waitUntil } from "./process.js";
-import { connectSdkPage, waitForReason } from "./sdk-page.js";
+import { connectSdkPage, waitForExpression, waitForReason } from "./sdk-page.js";
 
 /** Of 255. A wrong matrix or range shifts the test card by 15 or more. */
 const MAX_COLOR_ERROR = 10;
 /** Both pipelines round the size of a scaled picture. */
 const MAX_ASPECT_RATIO_ERROR = 0.03;
 const MOVING_FRAME_COUNT = 5;
+const REFERENCE_TIMEOUT_MS = 15_000;
 
 /** Returns how `actual` differs from `expected`, or "" if it does not. */
 export function describeDifference(actual: CardPicture | null, expected: CardPicture | null): string {
@@ -45,14 +46,9 @@ export class DifferentialCall {
       connectSdkPage(environment, "expert"),
     ]);
     for (const page of [field, expert]) await page.evaluate(bundlePageScript("differential"));
-    type Description = RTCSessionDescriptionInit;
-    const describeConnection = (remote?: Description): Promise<Description> => differential.describeConnection(remote);
-    const answer = await expert.evaluate(describeConnection, await field.evaluate(describeConnection, undefined));
-    await field.evaluate(
-      (remote: Description): Promise<void> => differential.connection.setRemoteDescription(remote),
-      answer,
-    );
-    return new DifferentialCall(field, expert);
+    const call = new DifferentialCall(field, expert);
+    await call.connectReference();
+    return call;
   }
 
   /** Changes what the camera shows, or opens another camera, and waits until the preview has the new picture. */
@@ -73,6 +69,11 @@ export class DifferentialCall {
         difference = describeDifference(await readPicture(this.expert, name), await readPicture(this.field, "source"));
         return difference === "";
       };
+      if (name === "reference") {
+        await waitUntil("the reference is right", isEqual, REFERENCE_TIMEOUT_MS).catch((): Promise<void> =>
+          this.reconnectReference(),
+        );
+      }
       await waitUntil("the pictures are equal", isEqual).catch((cause: unknown): never => {
         throw new Error(`${description}: the ${name} element has ${difference}`, { cause });
       });
@@ -87,6 +88,25 @@ export class DifferentialCall {
     await this[role].evaluate((): void => {
       for (const video of [differential.elements.source, differential.elements.reference]) video.load();
     });
+  }
+
+  private async connectReference(): Promise<void> {
+    const { field, expert } = this;
+    type Description = RTCSessionDescriptionInit;
+    const describeConnection = (remote?: Description): Promise<Description> => differential.describeConnection(remote);
+    const answer = await expert.evaluate(describeConnection, await field.evaluate(describeConnection, undefined));
+    await field.evaluate(
+      (remote: Description): Promise<void> => differential.connection.setRemoteDescription(remote),
+      answer,
+    );
+  }
+
+  /** Chromium's WebRTC can keep an earlier colour space for good. A new connection has none. */
+  private async reconnectReference(): Promise<void> {
+    for (const page of [this.field, this.expert]) await page.evaluate((): void => differential.replaceConnection());
+    await this.connectReference();
+    await waitForExpression(this.field, "differential.connection.connectionState === 'connected'");
+    await this.field.evaluate((): void => differential.repeatCard());
   }
 
   private async waitForMotion(page: Page, name: ElementName): Promise<void> {
