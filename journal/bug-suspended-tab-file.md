@@ -19,3 +19,4 @@ still blocks the second one, until the browser aborts that transaction. That is 
 While the disk is full, Chromium cannot read an overlay, so that file is not listed. At first it hid every file, as an independent model tester found.
 
 **Tests.** "saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts`, the late write in `session-store.test.ts`, and `web/test/unit/extents.test.ts`.
+In `session-store.test.ts`, "an unreadable overlay hides no stored file" requires the other files to be listed, and is expected to fail for the overlaid one.

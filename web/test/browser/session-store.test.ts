@@ -90,6 +90,38 @@ void describe("the storage worker", PARALLEL, (): void => {
       assert.deepEqual(await page.evaluate("listStorage()"), []);
     }, CHROMIUM));
 
+  test("an unreadable overlay hides no stored file", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithSavedPart(environment);
+      for (const [transferId, name] of [
+        [2, "overlaid"],
+        [3, "plain"],
+      ]) {
+        await page.evaluate(`saveText("000000000000000${transferId}.data", 0, "text")`);
+        await page.evaluate(`saveText("000000000000000${transferId}.published", 0, '{"name":"${name}"}')`);
+      }
+      await page.reload();
+      // The listing reads unfinished and received files separately, so one of each gets an overlay marker.
+      for (const name of [DATA_NAME, "0000000000000002.data"]) {
+        await page.evaluate(`${DIRECTORY_EXPRESSION}
+          .then((directory) => directory.getFileHandle("${name}.overlay", { create: true }))`);
+      }
+      const listNames = async (): Promise<string> =>
+        String(
+          await page.evaluate(`import("./index.js").then((sdk) => sdk.listStoredSessions())
+          .then(([stored]) => stored.files.map(({ name }) => name).sort())`),
+        );
+      // Chromium cannot open IndexedDB on a full disk.
+      await page.evaluate('indexedDB.open = () => { throw new DOMException("the disk is full", "UnknownError"); }');
+      const names = await listNames();
+      assert.match(names, /plain/);
+      await page.evaluate("delete indexedDB.open");
+      assert.equal(await listNames(), "overlaid,plain");
+      await expectFailure("the listing has only plain", (): void =>
+        assert.equal(names, "overlaid,plain", `without IndexedDB, the listing has only ${names}`),
+      );
+    }, CHROMIUM));
+
   test("a replay without free space blocks only the lost entry, until there is space", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const page = await openWithSavedPart(environment);
