@@ -20,3 +20,4 @@ While the disk is full, Chromium cannot read an overlay, so that file is not lis
 
 **Tests.** "saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts`, the late write in `session-store.test.ts`, and `web/test/unit/extents.test.ts`.
 In `session-store.test.ts`, "an unreadable overlay hides no stored file" requires the other files to be listed, and is expected to fail for the overlaid one.
+"a second tab saves a chunk while a suspended tab has an open IndexedDB transaction" is expected to fail.

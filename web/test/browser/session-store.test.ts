@@ -11,6 +11,8 @@ import { waitForExpression } from "../support/sdk-page.js";
 
 const CHROMIUM = { browsers: { expert: "chromium" }, withoutNodes: true } as const;
 const DATA_NAME = "0000000000000001.data";
+/** A takeover from a tab that holds only an access handle takes 2 to 3 s. */
+const TAKEOVER_TIMEOUT_MS = 4000;
 const FILE_ID = JSON.stringify({ role: "expert", sessionId: "store", transferId: "1" });
 const DIRECTORY_EXPRESSION = `navigator.storage.getDirectory()
   .then((root) => root.getDirectoryHandle("galewright-v1")).then((top) => top.getDirectoryHandle("expert.store"))`;
@@ -88,6 +90,31 @@ void describe("the storage worker", PARALLEL, (): void => {
       await page.reload();
       await retryOperation(page, `import("./index.js").then((sdk) => sdk.deleteStoredFile(${FILE_ID}))`);
       assert.deepEqual(await page.evaluate("listStorage()"), []);
+    }, CHROMIUM));
+
+  test("a second tab saves a chunk while a suspended tab has an open IndexedDB transaction", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const suspended = await openWithSavedPart(environment);
+      // Chained requests keep the transaction open, as a process that is stopped before its commit does.
+      await suspended.evaluate(`new Promise((resolve) => {
+        indexedDB.open("galewright-v1").onsuccess = ({ target }) => {
+          const instances = target.result.transaction("instances", "readwrite").objectStore("instances");
+          const sendRequest = () => globalThis.isReleased || (instances.count().onsuccess = sendRequest);
+          instances.count().onsuccess = () => resolve();
+          sendRequest();
+        };
+      })`);
+      const page = await environment.openTab("expert", BLANK_URL);
+      const save = openStore(page).then((): Promise<void> =>
+        retryOperation(page, `saveText("${DATA_NAME}", 6, "second")`),
+      );
+      const isSaved = await Promise.race([save.then((): boolean => true), sleep(TAKEOVER_TIMEOUT_MS, false)]);
+      await suspended.evaluate("globalThis.isReleased = true");
+      await save;
+      assert.equal(await page.evaluate(`readText("${DATA_NAME}")`), "first second");
+      await expectFailure("the transaction blocks the second tab", (): void =>
+        assert.ok(isSaved, `the transaction blocks the second tab for over ${TAKEOVER_TIMEOUT_MS} ms`),
+      );
     }, CHROMIUM));
 
   test("an unreadable overlay hides no stored file", (): Promise<void> =>
