@@ -13,7 +13,7 @@ limit only moves the failure. Copying single files too was tried, and kept the u
 **Cost.** In Firefox, an archive needs its size on the disk twice, and its download starts after the copy.
 
 **Test.** "a download in Firefox is whole although its page closes and its service worker stops" in
-`web/test/browser/call-page-files.test.ts`.
+`web/test/browser/call-page-files.test.ts`. "Download all in Firefox needs no space for a temporary copy" is expected to fail.
 
 **A regression of this fix.** In Firefox, a file counts as being downloaded for 2 s, but its row kept the Delete button, which was then refused.
 The Firefox test of an expired link in `storage.test.ts` failed on that. The row now changes when the download starts.

@@ -1,32 +1,34 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { readdirSync, readFileSync, statSync } from "node:fs";
+import { mkdirSync, readdirSync, readFileSync, statSync } from "node:fs";
 import { basename } from "node:path";
 import { describe, test } from "node:test";
 import { CallPage, computeDigest, createRandomFile, listStoredFiles, startCall } from "../support/call.js";
 import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
+import { expectFailure } from "../support/known-issue.js";
 import { waitUntil } from "../support/process.js";
 import { connectSdkPage, findStorageWorker } from "../support/sdk-page.js";
 
 const STORED_SIZE = 100_000_000;
 
-/** Writes entries of transfer 1 as the SDK would. A number is that many zero bytes. */
+/** Writes entries of a transfer as the SDK would. A number is that many zero bytes. */
 function writeEntries(
   { page }: Pick<CallPage, "page">,
   key: string,
   entries: Record<string, string | number>,
+  transferId: number = 1,
 ): Promise<void> {
-  const writeAll = async (directoryName: string, contents: typeof entries): Promise<void> => {
+  const writeAll = async (directoryName: string, contents: typeof entries, prefix: string): Promise<void> => {
     const options = { create: true };
     const top = await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1", options);
     const directory = await top.getDirectoryHandle(directoryName, options);
     for (const [kind, content] of Object.entries(contents)) {
-      const writable = await (await directory.getFileHandle(`0000000000000001.${kind}`, options)).createWritable();
+      const writable = await (await directory.getFileHandle(`${prefix}.${kind}`, options)).createWritable();
       await (typeof content === "number" ? writable.truncate(content) : writable.write(content));
       await writable.close();
     }
   };
-  return page.evaluate(writeAll, key, entries);
+  return page.evaluate(writeAll, key, entries, transferId.toString(16).padStart(16, "0"));
 }
 
 function listRowStates({ page }: CallPage): Promise<string[]> {
@@ -146,6 +148,44 @@ describe("the call page's files", PARALLEL, (): void => {
         // The defaults of 30 s would need a download of minutes.
         firefoxPreferences: { "dom.serviceWorkers.idle_timeout": 300 },
       },
+    ));
+
+  test("Download all in Firefox needs no space for a temporary copy", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const temporaryDirectory = `${environment.directory}/temporary`;
+        mkdirSync(temporaryDirectory);
+        const script = 'mount -t tmpfs -o size=2m tmpfs "$0"; TMPDIR="$0" exec "$@"';
+        environment.browserPrefixes.set("expert", ["sh", "-ec", script, temporaryDirectory]);
+        const expert = await CallPage.open(environment, "expert", BLANK_URL);
+        const files = { "scan.bin": 10_000_000, "note.txt": "text" };
+        for (const [index, [name, data]] of Object.entries(files).entries()) {
+          await writeEntries(expert, "expert.earlier", { data, published: JSON.stringify({ name }) }, index + 1);
+        }
+        await expert.page.goto(PAGE_URL);
+        await expert.clickButton("Download all");
+        await waitUntil(
+          "the download has started or failed",
+          async (): Promise<number> =>
+            readdirSync(environment.getDownloadDirectory("expert")).length +
+            (await expert.countElements("#error:not([hidden])")),
+        );
+        await expectFailure("Download all failed with", async (): Promise<void> => {
+          const error = await expert.page.evaluate(
+            'document.querySelector("body:has(#error:not([hidden])) #detail")?.textContent',
+          );
+          assert.equal(error, undefined, `Download all failed with ${String(error)}`);
+          const archive = readFileSync(await expert.waitForDownload());
+          for (const [name, data] of Object.entries(files)) {
+            const content = typeof data === "number" ? Buffer.alloc(data) : Buffer.from(data);
+            assert.ok(
+              archive.includes(Buffer.concat([Buffer.from(name), content, Buffer.from("PK")])),
+              `the archive lacks ${name}`,
+            );
+          }
+        });
+      },
+      { browsers: { expert: "firefox" }, withoutNodes: true },
     ));
 
   test("each call's copy of a file with the same transfer ID has its own row", (): Promise<void> =>
