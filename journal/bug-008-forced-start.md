@@ -38,3 +38,23 @@ version now commits it first; `TestForcedStartKeepsTheNewestSurvivingMemberList`
 **Cost.** After each election in the topology group, every node stores the topology once more. The order of topologies needs format 4.
 
 **Tests.** `TestMemberListOfALostHistoryIsIgnored` and `TestReplicaSetsOfALostHistoryDeleteNoReplica`.
+
+## A quorum of the lost history returns (open)
+
+An independent model tester grew five nodes to nine, and forced nodes 1 to 4 to start from older disks. After further commits they were killed, and nodes 5 to 9
+started 3 s before them, against step 1 of the procedure. 28 of 100 confirmed sessions were lost.
+
+**Cause,** by reading. The lost nodes are a quorum of their own replica sets, and their restart takes a later term from the clock.
+
+**Idea, not tried.** Store the term of the latest forced start with each log, and compare it before the Raft term.
+
+**Test.** `TestQuorumOfALostHistoryOverwritesNoLaterCommit`.
+
+## The surviving disk precedes a removal (open)
+
+An independent model tester kept only a disk that had missed the replacement of node 5. The forced start waited for node 5, because `listRecipients` includes the stored members.
+
+**Idea, not tried.** Skip stored members that the configuration lacks. A mistyped list could then exclude the newest disk.
+
+**Tests.** `TestForcedStartDoesNotWaitForARemovedMember` shows the bug. `TestEmptyNodeWithARemovedIDCompletesAForcedStart` shows that the documented remedy works.
+The empty node's member list must include itself, and node 6 is not ready until it is added again.

@@ -11,3 +11,12 @@ by the time of this fix: the expert's report keeps a freeze open until its recor
 **Cost.** `Done` follows one request later at such an expert. An instance that starts only after the end cannot register, so the freezes of its store are still lost.
 
 **Test.** The two hang-ups of `TestFreezeIsRecordedOnceWhateverFollowsIt`.
+
+## Wrong records at a session's end (open)
+
+Both were leads of independent model testers, and repeat on virtual time. Their causes are not traced.
+
+| Trigger | Effect | Idea, not tried | Test |
+|---|---|---|---|
+| The technician leaves without signaling, which returns after 15 s | The expert shows `peer_absent`, but the 15 s are recorded as a `field_offline` freeze | Date the leave, and end freezes at that date | `TestLeavingWithoutSignalingRecordsNoFreeze` |
+| The expert closes its program, and the technician leaves a minute later | No absence and no freeze is recorded, although over 15 s without the expert's program is an absence | Record the open absence when the session ends | `TestAbsenceThatLastsUntilTheEndIsRecorded` |
