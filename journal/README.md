@@ -320,6 +320,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Pause all on a large batch blocked the page](bug-pause-all-blocks-page.md)
 - [The two users pointed at different paused pictures](bug-paused-pictures-differ.md)
 - [A pause shortened the retention of a later end](bug-paused-retention.md)
+- [A restarted local cluster found its port in use](bug-port-lock-test.md)
 - [A node's restart sent waiting sessions to the end of the queue](bug-queue-position-lost.md)
 - [The differential test failed now and then](bug-reference-color-test.md)
 - [A relayed call saved nothing for over 7 s after its region failed](bug-region-loss-save.md)

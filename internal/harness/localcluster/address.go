@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/galewright/galewright/internal/harness/portblock"
 )
@@ -71,7 +72,12 @@ func listLoopbackAddresses(count int) []netip.Addr {
 // lockPortBlock listens on base or, if its port is 0, on the first port of a free block.
 func lockPortBlock(base netip.AddrPort) (net.Listener, error) {
 	if base.Port() != 0 {
-		return net.Listen("tcp", base.String())
+		// A child process that is being started holds copies of closed listeners until its exec.
+		for deadline := time.Now().Add(time.Second); ; time.Sleep(10 * time.Millisecond) {
+			if listener, err := net.Listen("tcp", base.String()); err == nil || time.Now().After(deadline) {
+				return listener, err
+			}
+		}
 	}
 	listeners, err := portblock.Nodes.Lock(base.Addr())
 	if err != nil {
