@@ -273,6 +273,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [One report made a leader commit 50 times a second](bug-freeze-commit-loop.md)
 - [The inspection test failed now and then](bug-frozen-tab-test.md)
 - [A changed file of a full batch failed at the limit](bug-full-batch-changed-file.md)
+- [A new call waited for a full node although another had space](bug-full-node-retry-after.md)
 - [send failed although every file had arrived](bug-full-state-directory.md)
 - [Half-joined sessions took every socket](bug-half-joined-deadlock.md)
 - [A forgotten offline tab took the call](bug-hidden-offline-tab.md)

@@ -12,12 +12,9 @@
 
 ## Not changed (open)
 
-- One node's retry-after delays the dials to all nodes, as the protocol says. Behind a load balancer a peer cannot tell nodes apart, and in a full cluster each further dial costs a
-  handshake. A new call can therefore wait 10 to 20 s although another node has space.
 - A middlebox that resets a socket and then blocks the peer makes it `absent` rather than `degraded`. The kernel of a killed process with unread input sends the same reset.
   A peer that can reconnect corrects it at once.
 
 | Bug | Test | Idea, not tried |
 |---|---|---|
-| The retry-after | `TestRetryAfterOfAFullNodeDoesNotDelayOtherNodes` | Keep it for each URL, unless the refusal says that the whole cluster is full |
 | The reset | `TestPeerBehindAResettingMiddleboxIsNotAbsent` | Count only a close frame or FIN as the peer's. Some killed programs would then be `degraded` |

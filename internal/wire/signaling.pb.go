@@ -806,6 +806,8 @@ type SocketError struct {
 	AreOutcomesFinal bool `protobuf:"varint,9,opt,name=are_outcomes_final,json=areOutcomesFinal,proto3" json:"areOutcomesFinal,omitempty"`
 	// If not empty, are_outcomes_final holds for every transfer but these.
 	UnconfirmedTransfers []uint64 `protobuf:"fixed64,40,rep,packed,name=unconfirmed_transfers,json=unconfirmedTransfers,proto3" json:"unconfirmedTransfers,omitempty"`
+	// With NODE_OVERLOADED: the cluster has capacity, so the peer may dial each other node once before retry_after_ms.
+	MayTryOtherNodes bool `protobuf:"varint,4,opt,name=may_try_other_nodes,json=mayTryOtherNodes,proto3" json:"mayTryOtherNodes,omitempty"`
 }
 
 func (x *SocketError) Reset() {
@@ -847,6 +849,13 @@ func (x *SocketError) GetUnconfirmedTransfers() []uint64 {
 		return x.UnconfirmedTransfers
 	}
 	return nil
+}
+
+func (x *SocketError) GetMayTryOtherNodes() bool {
+	if x != nil {
+		return x.MayTryOtherNodes
+	}
+	return false
 }
 
 // An idempotent registry write. The peer resends it until a final reply arrives.
@@ -1851,6 +1860,7 @@ func (m *SocketError) CloneVT() *SocketError {
 	r.Message = m.Message
 	r.RetryAfterMs = m.RetryAfterMs
 	r.AreOutcomesFinal = m.AreOutcomesFinal
+	r.MayTryOtherNodes = m.MayTryOtherNodes
 	r.UnconfirmedTransfers = protobuf_go_lite.CloneSlice(m.UnconfirmedTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2662,6 +2672,9 @@ func (this *SocketError) EqualVT(that *SocketError) bool {
 		return false
 	}
 	if this.RetryAfterMs != that.RetryAfterMs {
+		return false
+	}
+	if this.MayTryOtherNodes != that.MayTryOtherNodes {
 		return false
 	}
 	if this.AreOutcomesFinal != that.AreOutcomesFinal {
@@ -4045,6 +4058,11 @@ func (m *SocketError) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
+	if m.MayTryOtherNodes {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MayTryOtherNodes)
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RetryAfterMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
 		i--
@@ -5282,6 +5300,7 @@ func (m *SocketError) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Code)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Message)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RetryAfterMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.MayTryOtherNodes)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.AreOutcomesFinal)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.UnconfirmedTransfers)
 	n += len(m.unknownFields)
@@ -6849,6 +6868,16 @@ func (m *SocketError) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayTryOtherNodes", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.MayTryOtherNodes = bool(v)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AreOutcomesFinal", wireType)

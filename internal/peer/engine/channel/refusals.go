@@ -25,6 +25,8 @@ type refusalState struct {
 	code wire.ErrorCode
 	// count is the number of refusals of the token or the protocol version since a node last accepted both.
 	count int
+	// redirectCount is the number of full nodes that were skipped since the last wait for a retry-after.
+	redirectCount int
 	// retryAt is the earliest time of the next dial.
 	retryAt time.Duration
 	// nextFetchAt is clock.Never unless the token has been refused.
@@ -63,14 +65,18 @@ func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
 	switch refusal.Code {
 	case wire.ErrorCode_NODE_OVERLOADED:
 		c.socket.wasShed = true
+		// A load balancer's URL stands for several nodes.
+		if r.redirectCount++; refusal.MayTryOtherNodes && r.redirectCount < max(len(c.nodes.urls), minNodeCount) {
+			r.retryAt = now
+			c.dialNextNode(now)
+		} else {
+			r.redirectCount = 0
+		}
 	case wire.ErrorCode_TOKEN_EXPIRED:
 		r.nextFetchAt, r.retryAt = now, now+tokenRetryInterval
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		r.count++
-		// Overlapping dials to the following nodes were cancelled, so those are still untried.
-		c.nodes.continueAfter(c.socket.nodeURL)
-		c.dials.count = 0
-		c.dials.nextAt = now + refusedDialDelay
+		c.dialNextNode(now)
 		if c.IsRefusalFinal() {
 			r.retryAt = now + tokenRetryInterval
 		}
@@ -78,6 +84,14 @@ func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
 			r.nextFetchAt = now
 		}
 	}
+}
+
+// dialNextNode follows a refusal that another node may not repeat.
+func (c *Channel) dialNextNode(now time.Duration) {
+	// Overlapping dials to the following nodes were cancelled, so those are still untried.
+	c.nodes.continueAfter(c.socket.nodeURL)
+	c.dials.count = 0
+	c.dials.nextAt = now + refusedDialDelay
 }
 
 // fetchTokenIfDue returns when it must be called again.

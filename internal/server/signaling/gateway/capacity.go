@@ -27,6 +27,8 @@ const (
 	// up to maxRetryBacklog to fullRetryAfter. Otherwise their rate grows with their number.
 	newRetryInterval = 20 * time.Millisecond
 	maxRetryBacklog  = 50 * time.Second
+	// maxRedirectBacklog keeps the peers that are sent on to other nodes within the rate of newRetryInterval.
+	maxRedirectBacklog = time.Second
 	// fastRetryRate is how many resuming peers a second get overloadRetryAfter instead,
 	// since another node may have capacity. Their handshakes cost a few percent of a core.
 	fastRetryRate = 100
@@ -64,6 +66,8 @@ func newCapacity(maxSocketCount int) *capacity {
 func (c *capacity) getNewSessionLimit() int {
 	return c.maxSocketCount - c.maxSocketCount/resumeReserveDivisor
 }
+
+func (c *capacity) getClusterLimit() uint64 { return uint64(c.getNewSessionLimit() * c.nodeCount) }
 
 func (c *capacity) countUsedSockets() int {
 	return c.sockets.Len() + len(c.reservations) + len(c.lostSockets)
@@ -103,7 +107,10 @@ func (c *capacity) admitSocket(s *Socket, key clientKey, isResume bool, now time
 func (c *capacity) refuseNewSession(s *Socket, now time.Time, message string) {
 	backlog := min(max(c.retryBacklogEnd.Sub(now), 0), maxRetryBacklog)
 	c.retryBacklogEnd = now.Add(backlog + newRetryInterval)
-	s.refuseService(fullRetryAfter+backlog, message)
+	refusal := s.newOverloadError(fullRetryAfter+backlog, message)
+	refusal.MayTryOtherNodes = backlog < maxRedirectBacklog && !s.gateway.overload.isOverloaded &&
+		c.nodeCount > 1 && c.sumDemands(now) < c.getClusterLimit()
+	s.closeWithError(refusal)
 }
 
 func (c *capacity) evictSilentSocket(now time.Time) bool {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +105,24 @@ func TestBurstOfNewSessionsGetsOnlyTheNodesShareOfTheClustersCapacity(t *testing
 	for _, expected := range []nodewire.Shedding{nodewire.Shedding_NO_SHEDDING, nodewire.Shedding_NO_SHEDDING, nodewire.Shedding_SHED_FIRST_PEER} {
 		require.Equal(t, expected, f.connectPeer().socket.identity.Shedding)
 	}
+}
+
+func TestFullNodeRedirectsOnlyWhileTheClusterHasCapacity(t *testing.T) {
+	f := newFixture(t, Config{MaxSocketCount: 1})
+	f.connectPeer()
+	isRedirected := func() bool {
+		p := f.connectPeer()
+		p.requireRefused("new sessions")
+		return p.getLastMessage().Error.MayTryOtherNodes
+	}
+	f.RecordSocketDemand(firstLeader, 3, 3)
+	require.False(t, isRedirected(), "a full cluster")
+	f.RecordSocketDemand(firstLeader, 2, 3)
+	require.True(t, isRedirected())
+	for range maxRedirectBacklog / newRetryInterval {
+		isRedirected()
+	}
+	require.False(t, isRedirected(), "a second's worth of refusals")
+	f.advanceTime(time.Second)
+	require.True(t, isRedirected())
 }

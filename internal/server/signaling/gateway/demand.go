@@ -39,7 +39,7 @@ func (s *Socket) checkClusterCapacity(now time.Time) {
 	if s.identity.UncheckedSocketLimit = 0; s.identity.SessionKnown || c.nodeCount == 0 {
 		return
 	}
-	switch demand, limit := c.sumDemands(now), uint64(c.getNewSessionLimit()*c.nodeCount); {
+	switch demand, limit := c.sumDemands(now), c.getClusterLimit(); {
 	case demand >= limit:
 		s.identity.Shedding = nodewire.Shedding_SHED_UNJOINED
 	// The demand lags, so the other nodes are taken to have as many unpaired peers as this one.

@@ -291,13 +291,16 @@ func (s *Socket) closeWithError(socketError *wire.SocketError) {
 	s.Close()
 }
 
-// refuseService closes the socket with a retry-after from minDelay to twice that.
-// Consecutive socket IDs spread the retries evenly.
 func (s *Socket) refuseService(minDelay time.Duration, message string) {
+	s.closeWithError(s.newOverloadError(minDelay, message))
+}
+
+// newOverloadError has a retry-after from minDelay to twice that. Consecutive socket IDs spread the retries evenly.
+func (s *Socket) newOverloadError(minDelay time.Duration, message string) *wire.SocketError {
 	delayMs := nodewire.ToMilliseconds(minDelay)
-	s.closeWithError(&wire.SocketError{
+	return &wire.SocketError{
 		Code: wire.ErrorCode_NODE_OVERLOADED, Message: message, RetryAfterMs: delayMs + uint32(s.id)%delayMs,
-	})
+	}
 }
 
 func (s *Socket) refuseForShutdown() {
