@@ -465,6 +465,8 @@ type Hello struct {
 	TransferCursor *TransferCursor `protobuf:"bytes,15,opt,name=transfer_cursor,json=transferCursor,proto3" json:"transferCursor,omitempty"`
 	// The peer sends ClientMessage.instance_started_at_ms. Until then it replaces no instance of another store.
 	DatesStart bool `protobuf:"varint,20,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
+	// On a bridge: the instance's key, without bridge_urls. With it, an expired token can resume the instance.
+	TunnelKey *TunnelKey `protobuf:"bytes,30,opt,name=tunnel_key,json=tunnelKey,proto3" json:"tunnelKey,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -548,6 +550,13 @@ func (x *Hello) GetDatesStart() bool {
 		return x.DatesStart
 	}
 	return false
+}
+
+func (x *Hello) GetTunnelKey() *TunnelKey {
+	if x != nil {
+		return x.TunnelKey
+	}
+	return nil
 }
 
 // Authenticates the tunnels of one instance. Every node can derive it from a token key.
@@ -1683,6 +1692,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
 	r.TransferCursor = protobuf_go_lite.CloneVTValue(m.TransferCursor)
+	r.TunnelKey = protobuf_go_lite.CloneVTValue(m.TunnelKey)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2432,6 +2442,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.DatesStart != that.DatesStart {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.TunnelKey, that.TunnelKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3602,6 +3615,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TunnelKey != nil {
+		size, err := m.TunnelKey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.DatesStart {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DatesStart)
@@ -5167,6 +5192,10 @@ func (m *Hello) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.DatesStart)
+	if m.TunnelKey != nil {
+		l = m.TunnelKey.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6361,6 +6390,21 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.DatesStart = bool(v)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TunnelKey", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.TunnelKey == nil {
+				m.TunnelKey = &TunnelKey{}
+			}
+			if err := m.TunnelKey.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
