@@ -29,6 +29,10 @@ pixel, is exempt. VP8 is left out, because libvpx spent 1/18 of a keyframe on ea
 The first version required only half of the frames to be small, so as to cover encoders that refine a still picture, as x264 does under CRF. An independent model tester showed that
 it called a blinking panel frozen. Those encoders are therefore not covered.
 
+**Failed attempt for VP8.** The same rule was tried on libvpx's streams of a hung, a noisy and a noiseless blinking picture, under five rate controls. At 100 and 300 kbit/s, no
+two consecutive keyframes of the hung camera were equal. Under the other three, the blinking picture had the same keyframes as the hung one, and its predicted frames lay
+within the hung one's sizes (37 to 694 bytes against 37 to 718). The rule would either miss the hang or call the blinking panel frozen.
+
 **Cost.** One copy of the newest keyframe. A noiseless still source, such as a forwarded screen, now needs `StillContent`, as it does with a fingerprint.
 
 **Tests.** `TestEqualKeyframesRevealAHungCamera`, `TestWorkingCameraOnAStillSceneIsNotFrozen` and `TestLoopedRecordingWithOneKeyframeIsNotFrozen` in
