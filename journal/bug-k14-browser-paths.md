@@ -16,8 +16,18 @@ degraded for 6 s after its TCP traffic had ended, and one collapsed again when a
 
 ## A tunnel that dies after the token's expiry strands the call
 
-With TCP blocked and an expired token, the expert's reload left the call degraded. With a valid token the picture returned. A bridge needs the token, and
-authenticating it by the tunnel key changes the protocol; see `signaling-bridge.md`. No fix was tried. **Test:** `web/test/browser/tunnel-expiry.test.ts`.
+With TCP blocked and an expired token, the expert's reload left the call degraded. With a valid token the picture returned.
+
+**Cause.** The tunnel ended with the expert's instance, and a [bridge](signaling-bridge.md) needed a valid token, which a page without TCP cannot fetch.
+
+**Fix.** A bridge's hello also carries the instance's tunnel key. The node takes the session and role from the expired token, whose signature it still checks,
+and accepts it only to resume the instance of that key. Signing each message, as a tunnel does, was rejected: the relay reads the key in the node's answer anyway.
+
+**Cost.** One optional field of the hello, which earlier nodes ignore. Whoever has a browser's token and tunnel key, such as a relay that has served its bridge, can
+resume that instance until it is replaced, the session ends or the token key is retired. Before, that needed a socket kept open or the other peer's tunnel.
+
+**Tests.** `web/test/browser/tunnel-expiry.test.ts`, and for the refusals `TestBridgeAcceptsExpiredTokenOnlyWithTheInstancesKey`
+and `TestExpiredTokenOnABridgeResumesOnlyTheCurrentInstance`.
 
 ## Not examined
 

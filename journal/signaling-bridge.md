@@ -21,9 +21,6 @@ Only the last was built; the others were rejected on paper.
 `signaling-tunnel.md` rejected a peer connection to a server because of one idle association for each browser. A lite ICE
 agent with fixed credentials needs none: the association is made when it is needed.
 
-The tunnel stays first. It opens in one round trip against about six, and outlives the token.
+The tunnel stays first. It opens in one round trip against about six.
 
-## What remains
-
-A bridge needs a valid token. Authenticating it with the tunnel key would lift that, but the node learns a tunnel's
-session from the forwarder's socket, which a bridge lacks.
+A bridge first needed a valid token. [It now outlives the token](bug-k14-browser-paths.md).

@@ -37,7 +37,7 @@ func (n *Node) serveBridge(ctx context.Context, relay *control.Conn, firstMessag
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, h := bridgedConn{queue: make(chan []byte, bridgeQueueLength), cancel: cancel}, &socketHandler{node: n}
-	h.postCall(func() { h.socket = n.gateway.OpenSocket(conn) })
+	h.postCall(func() { h.socket = n.gateway.OpenBridgedSocket(conn) })
 	// A bridge also ends when its browser is cut off, so the end does not show that the browser has closed.
 	defer h.postCall(func() { h.socket.Close() })
 	h.HandleMessage(firstMessage)

@@ -1,14 +1,12 @@
-import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { CallPage, createRandomFile, formatLink, readProbe, waitUntilHealthy } from "../support/call.js";
+import { CallPage, createRandomFile, formatLink, waitUntilHealthy } from "../support/call.js";
 import { BLANK_URL, Environment } from "../support/environment.js";
-import { expectFailure } from "../support/known-issue.js";
+import { waitForFreshVideo } from "../support/faults.js";
 
 /** The age up to which a node accepts a token of `issueToken`. */
 const MAX_TOKEN_AGE_SECONDS = 5400;
 const REMAINING_VALIDITY_SECONDS = 20;
-const RECOVERY_TIMEOUT_MS = 15_000;
 
 async function checkRestartAfterExpiry(environment: Environment): Promise<void> {
   // Both browsers start before the token is issued.
@@ -24,11 +22,9 @@ async function checkRestartAfterExpiry(environment: Environment): Promise<void> 
   await expert.waitForTransfer("plan.bin", "completed");
   await expiry;
   await expert.page.reload();
-  await sleep(RECOVERY_TIMEOUT_MS);
-  assert.notEqual((await readProbe(expert.page)).freshTimes.length, 0, "the restarted expert has no picture");
+  await waitForFreshVideo(expert.page);
+  await waitUntilHealthy({ field, expert });
 }
 
 test("a browser whose token has expired recovers from the loss of its tunnel", (): Promise<void> =>
-  expectFailure("the restarted expert has no picture", (): Promise<void> =>
-    Environment.run(checkRestartAfterExpiry, { browsers: { field: "chromium" } }),
-  ));
+  Environment.run(checkRestartAfterExpiry, { browsers: { field: "chromium" } }));

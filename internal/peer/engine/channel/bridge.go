@@ -19,8 +19,8 @@ func (c *Channel) isIndirect() bool {
 	return c.isTunnelled() || c.socket.id != 0 && c.socket.nodeURL == bridgeURL
 }
 
-// dialBridgeIfDue lets one bridge at a time compete with the WebSocket dials. A tunnel is cheaper and needs no
-// valid token, so a bridge serves only while the other peer is not heard. Nodes name bridges only to browsers.
+// dialBridgeIfDue lets one bridge at a time compete with the WebSocket dials. A tunnel is cheaper,
+// so a bridge serves only while the other peer is not heard. Nodes name bridges only to browsers.
 func (c *Channel) dialBridgeIfDue(now time.Duration) {
 	urls := c.tunnel.key.GetBridgeUrls()
 	if len(urls) == 0 || c.isPeerHeard() || c.dials.count < bridgeDialCount ||

@@ -17,7 +17,9 @@ const bridgeURL = "webrtc://192.0.2.1:3478"
 func newBrowserFixture(media channel.MediaState) *fixture {
 	f := newFixture()
 	f.Hello.Instance = &wire.Instance{Id: 1}
-	f.HandleMessage(f.now, 1, &wire.ServerMessage{TunnelKey: &wire.TunnelKey{BridgeUrls: []string{bridgeURL}}})
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{
+		TunnelKey: &wire.TunnelKey{Secret: []byte("secret"), BridgeUrls: []string{bridgeURL}},
+	})
 	f.SetMedia(f.now, media, "wifi")
 	return f
 }
@@ -32,12 +34,14 @@ func TestBridgeServesUntilWebSocketOpens(t *testing.T) {
 	bridgeID := channel.SocketID(index + 1)
 	f.HandleSocketOpen(f.now, bridgeID, "")
 	require.Equal(t, "first", f.getLastSent().Hello.GetToken())
+	require.Equal(t, []byte("secret"), f.getLastSent().Hello.GetTunnelKey().GetSecret())
 	f.answerPingsFor(5*time.Second, bridgeID)
 	require.True(t, f.IsResponsive(f.now))
 	require.NotContains(t, f.closed, bridgeID)
 
 	f.HandleSocketOpen(f.now, f.getLastDialID(), "")
 	require.Contains(t, f.closed, bridgeID)
+	require.Nil(t, f.getLastSent().Hello.TunnelKey)
 }
 
 func TestNoBridgeIsDialedWhileTheOtherPeerIsHeard(t *testing.T) {

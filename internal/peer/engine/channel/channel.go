@@ -130,6 +130,10 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 	if c.isTunnelled() {
 		hello.Token = ""
 	}
+	if opened.isBridge() {
+		// The token may have expired, and the application cannot fetch another without the default route.
+		hello.TunnelKey = &wire.TunnelKey{TokenKeyId: c.tunnel.key.TokenKeyId, Secret: c.tunnel.key.Secret}
+	}
 	if c.KnownVersion != 0 {
 		// Only the first update depends on them.
 		hello.UnfinishedTransfers = nil

@@ -30,6 +30,8 @@ type Socket struct {
 	isAttached, hasEnded bool
 	// isUnpaired is true until the session is known to have its other peer.
 	isUnpaired bool
+	// isBridge is true if a relay forwards the connection.
+	isBridge bool
 	// expectsRepeatedHello is true from an early hello until the first message.
 	expectsRepeatedHello bool
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/hmac"
 	"errors"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -35,17 +36,40 @@ func (s *Socket) sendTunnelFrame(frame *wire.TunnelFrame) {
 	}
 }
 
-// authenticateHello returns the claims of the hello in message. A tunnel outlives the
-// token as an open socket does, so it must not register an instance.
+// authenticateHello returns the claims of the hello in message. A tunnel or a bridge outlives the
+// token as an open socket does, so without a valid one it must not register an instance.
 func (s *Socket) authenticateHello(message *wire.ClientMessage) (token.Claims, error) {
 	conn, isTunnel := s.conn.(*tunnelConn)
 	if !isTunnel {
-		return s.gateway.config.Keys.Verify(message.Hello.Token, s.gateway.config.Clock.GetWallTime())
+		claims, err := s.gateway.config.Keys.Verify(message.Hello.Token, s.gateway.config.Clock.GetWallTime())
+		if s.isBridge && errors.Is(err, token.ErrExpired) {
+			// ErrExpired implies a correct signature.
+			if claims, err := token.ParseUnverified(message.Hello.Token); err == nil && s.resumesWithKey(claims, message) {
+				return claims, nil
+			}
+		}
+		return claims, err
 	}
 	if message.Hello.Instance.Id != conn.instanceID || message.KnownVersion == 0 {
 		return token.Claims{}, errTunnelHello
 	}
 	return conn.claims, nil
+}
+
+// resumesWithKey reports whether the hello in message resumes an instance and has that instance's tunnel key.
+func (s *Socket) resumesWithKey(claims token.Claims, message *wire.ClientMessage) bool {
+	hello := message.Hello
+	secret := s.gateway.config.Keys.DeriveTunnelSecret(
+		hello.TunnelKey.GetTokenKeyId(), claims.SessionID, claims.Role, hello.Instance.Id,
+	)
+	return hello.SessionKnown && message.KnownVersion > 0 && secret != nil && hmac.Equal(secret, hello.TunnelKey.GetSecret())
+}
+
+// OpenBridgedSocket is [Gateway.OpenSocket] for a connection that a relay forwards.
+func (g *Gateway) OpenBridgedSocket(conn Conn) *Socket {
+	s := g.OpenSocket(conn)
+	s.isBridge = true
+	return s
 }
 
 func (s *Socket) isTunnel() bool {

@@ -92,3 +92,37 @@ func TestTunnelRefusesOtherIdentities(t *testing.T) {
 		require.False(t, forwarder.isClosed, name)
 	}
 }
+
+func TestBridgeAcceptsExpiredTokenOnlyWithTheInstancesKey(t *testing.T) {
+	f := newFixture(t, Config{})
+	_, key := f.connectWithKey("session", token.RoleField)
+	_, otherRoleKey := f.connectWithKey("session", token.RoleExpert)
+	_, otherSessionKey := f.connectWithKey("other", token.RoleField)
+	hello := f.newHello("session", token.RoleField)
+	hello.SessionKnown, hello.TunnelKey = true, key
+	f.now = f.now.Add(time.Minute)
+	sendHello := func(openSocket func(Conn) *Socket, modify func(*wire.ClientMessage)) *fakePeer {
+		p, message := &fakePeer{fixture: f}, &wire.ClientMessage{KnownVersion: 1, Hello: hello.CloneVT()}
+		p.socket = openSocket(p)
+		modify(message)
+		p.sendMessage(message)
+		return p
+	}
+	for name, modify := range map[string]func(*wire.ClientMessage){
+		"no key":                func(m *wire.ClientMessage) { m.Hello.TunnelKey = nil },
+		"the other role's key":  func(m *wire.ClientMessage) { m.Hello.TunnelKey = otherRoleKey },
+		"another session's key": func(m *wire.ClientMessage) { m.Hello.TunnelKey = otherSessionKey },
+		"an unknown token key":  func(m *wire.ClientMessage) { m.Hello.TunnelKey = &wire.TunnelKey{TokenKeyId: "x"} },
+		"another instance":      func(m *wire.ClientMessage) { m.Hello.Instance.Id++ },
+		"a registration":        func(m *wire.ClientMessage) { m.KnownVersion = 0 },
+		"a new session":         func(m *wire.ClientMessage) { m.Hello.SessionKnown = false },
+		"a wrong signature":     func(m *wire.ClientMessage) { m.Hello.Token += "A" },
+	} {
+		require.True(t, sendHello(f.OpenBridgedSocket, modify).isClosed, name)
+		require.Empty(t, f.forwards, name)
+	}
+	require.True(t, sendHello(f.OpenSocket, func(*wire.ClientMessage) {}).isClosed, "a WebSocket")
+
+	require.False(t, sendHello(f.OpenBridgedSocket, func(*wire.ClientMessage) {}).isClosed)
+	require.Equal(t, wire.Role_FIELD, f.forwards[firstLeader][0].Socket.Role)
+}
