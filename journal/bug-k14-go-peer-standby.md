@@ -17,8 +17,23 @@ A Go peer of an earlier release ignores the second description, and heals as slo
 
 **Tests.** `web/test/browser/go-peer-standby.test.ts` blocks UDP and signaling together. `TestRelayPathToABrowserHasAStandbyConnection` also covers the replacement.
 
-## Firefox closes a working standby (open)
+## Firefox closed a working standby
 
-An independent model tester found that Firefox fails its relay paths about 28 s after UDP is blocked, although their TLS standby works. Three of three relayed
-calls froze for 3.7 to 5.0 s. By reading, `checkFailure` in `web/src/paths/connection.ts` takes the failed DTLS transport for a failed handshake, before it asks
-`isPathLost`. No fix was tried. A test that also blocked signaling and counted audio did not show the bug in four runs.
+**Found by** an independent model tester. About 28 s after UDP was blocked, Firefox failed its relay paths although their TLS standby worked. Three of three relayed
+calls froze for 3.7 to 5.0 s.
+
+**Cause.** Firefox fails a connection's DTLS transport when its ICE consent expires. `checkFailure` in `web/src/paths/connection.ts` took that for a failed handshake,
+and failed the whole path. A path between two browsers had the same fault, and so did the loss of the standby beside a working UDP connection.
+
+**Fix.** No connection fails its path before the primary one has failed and no other has a link. Exempting only connections that had once connected was rejected:
+a firewall that passes STUN but not DTLS would still have closed the standby.
+
+**Cost.** Firefox cannot repair a failed connection to a Go peer, so that path stays on TLS even after UDP returns. A spare connection whose handshake fails no longer gets a new path.
+
+**Test.** `web/test/unit/path.test.ts` models those states, because a real Firefox needs 30 s to reach them.
+
+## Firefox after a Go peer's NAT change
+
+An independent model tester suspected a slow recovery. Behind symmetric NATs, the picture of a Firefox expert stopped for 3.5 to 3.9 s in three changes, and Chromium's for
+0.5 to 0.6 s. Firefox keeps sending to the old address on every connection, so the call returns only with the ladder's new path. The status was `recovering` after
+0.6 to 1.1 s, and no deadline was missed. Nothing was changed.

@@ -251,11 +251,13 @@ export class Connection {
 
   /** Only a browser can follow a replacement, so with a Go peer the engine must replace the path. */
   private checkFailure(): void {
+    // Firefox fails the DTLS transport 30 s into a silence, during which another connection may carry the call.
+    if (!this.options.isPathLost()) return;
     const isFinal = this.remote?.connectionCount === 0 && !this.local?.acceptsUnilateralRestart;
     // Firefox also fails the DTLS transport of a connection that has found no candidate pair.
     const hasHandshakeFailed = this.iceConnectedAt !== undefined && this.connection.sctp?.transport.state === "failed";
     if (hasHandshakeFailed) throw new Error("the DTLS handshake failed");
-    if (this.hasFailed() && isFinal && this.options.isPathLost()) throw new Error("ICE failed");
+    if (this.hasFailed() && isFinal) throw new Error("ICE failed");
   }
 
   private async restartIce(remote: Description): Promise<void> {
