@@ -69,13 +69,13 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   // No wait may follow, because the first message listener gets all the messages that have arrived.
   await Promise.all([restoreBatches(session), chatLog.restoreEntries().catch(console.warn)]);
   setText("#role", ROLE_NAMES[session.role]);
-  showStatus(session);
   watchRefusals(session);
   void showLimitations(session.role);
   showConnection(session);
   showControls(session);
   storedView.setCurrentCall(session);
-  showDevices(session, new TransferView(session, storedView));
+  const devices = showDevices(session, new TransferView(session, storedView));
+  showStatus(session, devices);
   showPointers(session);
   showChat(session, chatLog);
   playRemoteStream(session);

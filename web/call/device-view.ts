@@ -46,7 +46,7 @@ async function takePhoto(devices: Devices): Promise<File> {
   return new File([photo], `photo-${time}.${photo.type === "image/png" ? "png" : "jpg"}`, { type: photo.type });
 }
 
-export function showDevices(session: Session, transferView: TransferView): void {
+export function showDevices(session: Session, transferView: TransferView): Devices {
   const preview = session.role === "field" ? new Preview(findElement("#preview") as HTMLVideoElement) : undefined;
   if (preview) requestPausedPictures(session, preview);
   else servePausedPictures(session, findElement("#remote") as HTMLVideoElement);
@@ -70,4 +70,5 @@ export function showDevices(session: Session, transferView: TransferView): void 
     async (): Promise<void> => transferView.sendFiles([await takePhoto(devices)]),
     (): string => "The camera took no photo. Try again, or use your camera app and press Send files.",
   );
+  return devices;
 }

@@ -1,6 +1,6 @@
 // Each state of a call in a technician's words: what happened, and what to do.
 
-import type { DeviceState, Reason, Role, Status, TokenStatus } from "../src/index.js";
+import type { DeviceState, DeviceStates, Reason, Role, Status, TokenStatus } from "../src/index.js";
 
 export const ROLE_NAMES: Record<Role, string> = { field: "Technician", expert: "Expert" };
 
@@ -38,10 +38,17 @@ export interface CallContext {
   isStorageFull: boolean;
   isReceiving?: boolean;
   isPausedLocally: boolean;
+  devices: DeviceStates;
 }
 
 export function getOtherName(role: Role): string {
   return role === "field" ? "expert" : "technician";
+}
+
+/** Returns "" unless the device may lack the user's permission. It is "opening" while the browser asks for that. */
+function getPermissionAdvice(state: DeviceState): string {
+  if (state === "denied") return "Allow this page to use it, in the site settings beside the address bar.";
+  return state === "opening" ? "It has not started yet. If the browser asks, allow this page to use it." : "";
 }
 
 export function describeReason({ status, reason, detail }: Status, context: CallContext): string {
@@ -49,7 +56,10 @@ export function describeReason({ status, reason, detail }: Status, context: Call
   const other = getOtherName(context.role);
   const reconnecting = status === "degraded" ? `${RECONNECTING} ${BETTER_SIGNAL}` : RECONNECTING;
   const camera = isField ? "Your camera" : "The technician's camera";
-  const cameraAdvice = isField ? "Check its cable, and close other programs that use it." : "Ask them to check it.";
+  const cameraAdvice = isField
+    ? getPermissionAdvice(context.devices.camera) || "Check its cable, and close other programs that use it."
+    : "Ask them to check it.";
+  const microphoneAdvice = getPermissionAdvice(context.devices.microphone);
   const signalAdvice = isField
     ? "Move to a better signal, or use Take photo for details."
     : "Ask for a photo of details.";
@@ -69,7 +79,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     video_late: `The expert sees the picture late. ${signalAdvice}`,
     low_bandwidth: `The connection is slow, so the picture moves in steps. ${signalAdvice}`,
     audio_stalled: detail.includes("local microphone")
-      ? `The ${other} cannot hear you. Check your microphone, or use the chat.`
+      ? `The ${other} cannot hear you. Check your microphone, or use the chat. ${microphoneAdvice}`.trim()
       : `No sound arrives from the ${other}. Use the chat to ask them to check their microphone.`,
     speaker_stalled: detail.includes("local speaker")
       ? "Your browser plays no sound. Click the page, and check your speaker or headset."

@@ -1,5 +1,6 @@
 import {
   watchStorage,
+  type Devices,
   type Reason,
   type Session,
   type Status,
@@ -63,7 +64,7 @@ function describePicture(session: Session): string {
   return status === "connecting" ? "Connecting" : "Not live";
 }
 
-export function showStatus(session: Session): void {
+export function showStatus(session: Session, devices: Devices): void {
   let storageFullAt = -Infinity;
   let changedAt = 0;
   let isClosed = false;
@@ -94,6 +95,7 @@ export function showStatus(session: Session): void {
           isStorageFull,
           isReceiving: receivingIds.size > 0,
           isPausedLocally: settings.local.videoPaused,
+          devices: devices.states,
         }),
       );
     }
