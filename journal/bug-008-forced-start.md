@@ -39,22 +39,41 @@ version now commits it first; `TestForcedStartKeepsTheNewestSurvivingMemberList`
 
 **Tests.** `TestMemberListOfALostHistoryIsIgnored` and `TestReplicaSetsOfALostHistoryDeleteNoReplica`.
 
-## A quorum of the lost history returns (open)
+## A quorum of the lost history returns
 
 An independent model tester grew five nodes to nine, and forced nodes 1 to 4 to start from older disks. After further commits they were killed, and nodes 5 to 9
 started 3 s before them, against step 1 of the procedure. 28 of 100 confirmed sessions were lost.
 
-**Cause,** by reading. The lost nodes are a quorum of their own replica sets, and their restart takes a later term from the clock.
+**Cause.** The lost nodes are a quorum of their own replica sets, and their restart takes a later term from the clock. Only terms ordered the two histories.
 
-**Idea, not tried.** Store the term of the latest forced start with each log, and compare it before the Raft term.
+**Fix.** A leader that is forced, or counts a forced replica, commits a configuration with a new *lineage* before any further command. Every write after it is
+therefore on a majority that knows the lineage to be committed. Configurations and topologies are ordered by lineage first. A node drops the Raft messages and
+leadership claims of a lower one, and answers with its own. A log without the committed lineage is not led, not copied and not ready, and is replaced if it has diverged.
 
-**Test.** `TestQuorumOfALostHistoryOverwritesNoLaterCommit`.
+**Rejected.**
+
+- A large step in the term. A fence raises the terms of the lost nodes too, after which their next leader has the later one.
+- A lineage in each log's hard state, set by the forced start itself. A forced node that stops at once would later outrank the majority that continued without it.
+  `TestInterruptedForcedStartOverwritesNoLaterCommit` guards that.
+- A new incarnation. Nodes that were only down during the forced start would have to be erased by hand.
+
+**Limits.** The lost nodes cannot learn of the forced start while they reach none of its nodes, so they confirm writes until then. One of the two histories must go, and it is
+theirs, with an error in the log. If the forced nodes stop within the few round trips before the topology has its lineage, the lost member list wins, but the shards keep the forced data.
+A cluster below format 4 has no lineage.
+
+**Cost.** One entry and one snapshot in each group for each forced replica, at most. Afterwards 7 bytes in each Raft message and configuration. Putting back copies of all of a shard's disks from before a
+forced start needs the flag again.
+
+**Tests.** `TestQuorumOfALostHistoryOverwritesNoLaterCommit` replaces the expected failure of that name. It checks each history separately, lets the lost one commit too, and varies
+who restarts. `TestForcedStartDiscardsALineageWithoutALog` and `TestRandomForcedStartsOfIntactDisksLoseNoCommit` look for harm from the fix.
 
 ## The surviving disk precedes a removal (open)
 
 An independent model tester kept only a disk that had missed the replacement of node 5. The forced start waited for node 5, because `listRecipients` includes the stored members.
 
-**Idea, not tried.** Skip stored members that the configuration lacks. A mistyped list could then exclude the newest disk.
+**No safe fix.** In one execution node 5 was replaced by 6, the only disk missed that, and the configuration is current. In another, 6 was replaced by 5, whose
+disk is the newest and boots late, and the configuration was not regenerated. Both have a stored list with 5, a configured list with 6, an empty node 6 and a silent
+node 5. Starting loses the commits of node 5 in the second, and no surviving disk records the removal in the first. So the start waits, and names the node.
 
 **Tests.** `TestForcedStartDoesNotWaitForARemovedMember` shows the bug. `TestEmptyNodeWithARemovedIDCompletesAForcedStart` shows that the documented remedy works.
 The empty node's member list must include itself, and node 6 is not ready until it is added again.

@@ -125,6 +125,7 @@ func (c *Core) sendAnnouncements() (keepalives []Keepalive) {
 				SlowSyncMs:        uint32(c.writer.getSlowSyncDuration().Milliseconds()),
 				TopologyVersion:   c.topology.Version,
 				TopologyTerm:      c.topology.Term,
+				TopologyLineage:   c.topology.Lineage,
 				HearsRecipient:    c.isHeard(member.Id),
 				AcceptsLeadership: accepts,
 				IsImpaired:        c.impairment.isImpaired,
@@ -161,7 +162,7 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 	p.address, p.metadata, p.zone = announcement.Address, announcement.Metadata, announcement.Zone
 	p.hearsLocalNode, p.acceptsLeadership = announcement.HearsRecipient, announcement.AcceptsLeadership
 	c.publishAddress(from, announcement.Address)
-	order := announcement.GetTopologyPosition().Compare(c.topology.GetPosition())
+	order := announcement.CompareTopology(c.topology)
 	if order < 0 && c.now >= p.nextTopologyPush {
 		p.nextTopologyPush = c.now + retryInterval
 		c.outbox.getEnvelope(from).Topology = c.topology
@@ -169,7 +170,8 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 	if order > 0 && c.topology.FindMember(from) == nil {
 		// The sender gets no periodic announcement from here. This one makes it push its topology.
 		c.outbox.getEnvelope(from).Announcement = &schema.Announcement{
-			Address: c.configured.Address, TopologyVersion: c.topology.Version, TopologyTerm: c.topology.Term, Nonce: c.nonce,
+			Address: c.configured.Address, Nonce: c.nonce,
+			TopologyVersion: c.topology.Version, TopologyTerm: c.topology.Term, TopologyLineage: c.topology.Lineage,
 		}
 	}
 	claims := announcement.Leaderships
@@ -184,6 +186,9 @@ func (c *Core) announcementReceived(from uint64, announcement *schema.Announceme
 }
 
 func (g *group) leadershipClaimed(claimant uint64, claim *schema.Leadership) {
+	if !g.acceptLineage(claimant, claim.Replicas.GetLineage()) {
+		return
+	}
 	g.learnCommittedReplicas(claim.Replicas)
 	g.reportLostReplicas(claimant, claim)
 	if g.leadership == nil && claim.Term >= g.leaderTerm {

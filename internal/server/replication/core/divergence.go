@@ -39,6 +39,7 @@ func (r *replica) contradictsCommits(message *raftpb.Message) bool {
 }
 
 // stopDivergedReplica makes the next restart protocol replace the whole log.
+// peer is the node that has shown the conflict, or 0 if a configuration has.
 func (g *group) stopDivergedReplica(peer uint64) {
 	g.logger.Error("the group has continued without commits that this replica holds, because other disks were "+
 		"lost or rolled back; the replica discards its log and copies the group's",
@@ -56,16 +57,17 @@ func (c *Core) confirmTopology() {
 	if g.leadership == nil || c.format.Version < topologyTermFormatVersion {
 		return
 	}
-	machine := g.replica.machine.(*topologyMachine)
+	machine, lineage := g.replica.machine.(*topologyMachine), g.replica.replicas.Lineage
 	if c.topology.Version > machine.version && c.topology.Term < g.leadership.term {
 		// A surviving disk had a version that the group's logs have lost. A refused proposal is repeated with the next call.
 		surviving := c.topology.CloneVT()
-		surviving.Term = g.leadership.term
+		surviving.Term, surviving.Lineage = g.leadership.term, lineage
 		_ = g.leadership.enqueueProposal(proposal{command: schema.Encode(surviving)})
-	} else if machine.version > 0 && (c.topology.Term != g.leadership.term || c.topology.Version != machine.version) {
+	} else if machine.version > 0 &&
+		(c.topology.Term != g.leadership.term || c.topology.Version != machine.version || c.topology.Lineage != lineage) {
 		confirmed := &schema.Topology{}
 		c.recordFailure(confirmed.UnmarshalVT(machine.encoded))
-		confirmed.Term = g.leadership.term
+		confirmed.Term, confirmed.Lineage = g.leadership.term, lineage
 		c.adoptTopology(confirmed)
 	}
 }
@@ -77,9 +79,15 @@ func isLostBefore(committed, current *schema.ReplicaSet, term uint64) bool {
 }
 
 // isOfLostHistory reports whether the local log contradicts replicas, which a peer takes for committed.
+// A higher lineage prevails over the log, unless a forced start has discarded it.
 func (g *group) isOfLostHistory(replicas *schema.ReplicaSet) bool {
-	return g.committedReplicas.Precedes(replicas) &&
-		isLostBefore(replicas, g.findLogReplicas(), g.log.GetLastPosition().GetTerm())
+	if !replicas.Supersedes(g.committedReplicas) {
+		return false
+	}
+	if current := g.findLogReplicas(); replicas.Lineage <= current.GetLineage() {
+		return isLostBefore(replicas, current, g.log.GetLastPosition().GetTerm())
+	}
+	return replicas.Lineage <= g.discardedLineage
 }
 
 // reportLostReplicas sends a configuration that claim contradicts to its leader, which then replaces it.
@@ -87,6 +95,10 @@ func (g *group) isOfLostHistory(replicas *schema.ReplicaSet) bool {
 func (g *group) reportLostReplicas(leader uint64, claim *schema.Leadership) {
 	if isLostBefore(g.committedReplicas, claim.Replicas, claim.Term) &&
 		g.core.getPeer(leader).maxFormatVersion >= topologyTermFormatVersion {
-		g.sendMessage(leader, &schema.GroupMessage{Fence: &schema.Fence{CommittedReplicas: g.committedReplicas}})
+		g.sendCommittedReplicas(leader)
 	}
+}
+
+func (g *group) sendCommittedReplicas(to uint64) {
+	g.sendMessage(to, &schema.GroupMessage{Fence: &schema.Fence{CommittedReplicas: g.committedReplicas}})
 }

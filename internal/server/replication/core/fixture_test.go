@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"hash/crc32"
@@ -27,6 +28,8 @@ type fixture struct {
 	t        *testing.T
 	shards   []shardHistory
 	machines map[replicaKey]*digestMachine
+	// findLostHistory, if set, returns the history to check in place of the one in shards, or nil.
+	findLostHistory func(node *replicationsim.Node, shard core.ShardID) *shardHistory
 	// adjustOptions, if set, is applied at every later start of a node.
 	adjustOptions func(*core.Options)
 	commandCount  uint64
@@ -75,14 +78,15 @@ func (f *fixture) configureNode(node *replicationsim.Node, options *core.Options
 		// A replica that resumes the node's latest generation may lag, as a paused one does.
 		isResumed := node.WasDiskCurrent && f.Now() >= earliestResumption &&
 			previous != nil && previous.generation == log.GetStartedGeneration()
-		f.checkInvariant(isResumed || log.GetLastPosition().GetIndex() >= commitsAtStart[shard],
+		isLost := f.getHistory(node, shard) != &f.shards[shard]
+		f.checkInvariant(isResumed || isLost || log.GetLastPosition().GetIndex() >= commitsAtStart[shard],
 			"a replica started without an earlier commit", node, shard)
 		machine := &digestMachine{fixture: f, node: node, shard: shard, generation: log.GetStartedGeneration()}
 		f.machines[replicaKey{node.ID, shard}] = machine
 		return machine
 	}
 	options.OnLeadership = func(shard core.ShardID, term uint64, isLeader bool) {
-		if leaders := f.shards[shard].leaders; isLeader {
+		if leaders := f.getHistory(node, shard).leaders; isLeader {
 			f.checkInvariant(leaders[term] == 0, "a term has two leaders", node, shard)
 			leaders[term] = node.ID
 		}
@@ -93,6 +97,13 @@ func (f *fixture) configureNode(node *replicationsim.Node, options *core.Options
 	if f.adjustOptions != nil {
 		f.adjustOptions(options)
 	}
+}
+
+func (f *fixture) getHistory(node *replicationsim.Node, shard core.ShardID) *shardHistory {
+	if f.findLostHistory == nil {
+		return &f.shards[shard]
+	}
+	return cmp.Or(f.findLostHistory(node, shard), &f.shards[shard])
 }
 
 func (f *fixture) newLogger() *slog.Logger {
@@ -161,10 +172,15 @@ func (f *fixture) checkRefusal(err error) {
 
 // commitWithin proposes at every leader of shard until one command commits or timeout passes.
 func (f *fixture) commitWithin(shard core.ShardID, timeout time.Duration) bool {
+	return f.commitAmong(func(*replicationsim.Node) bool { return true }, shard, timeout)
+}
+
+// commitAmong is commitWithin at the nodes that match.
+func (f *fixture) commitAmong(matches func(*replicationsim.Node) bool, shard core.ShardID, timeout time.Duration) bool {
 	isCommitted := false
 	return f.RunUntil(timeout, func() bool {
 		for _, node := range f.Nodes {
-			if !isCommitted && node.Core != nil && node.Core.GetLeader(shard) == node.ID {
+			if !isCommitted && matches(node) && node.Core != nil && node.Core.GetLeader(shard) == node.ID {
 				f.propose(node, shard, func() { isCommitted = true })
 			}
 		}
@@ -277,7 +293,7 @@ type digestMachine struct {
 }
 
 func (m *digestMachine) Apply(command []byte) any {
-	history := &m.fixture.shards[m.shard]
+	history := m.fixture.getHistory(m.node, m.shard)
 	m.state.Digest = crc32.Update(m.state.Digest, crc32.IEEETable, command)
 	if int(m.state.Count) == len(history.digests) {
 		history.digests = append(history.digests, m.state.Digest)

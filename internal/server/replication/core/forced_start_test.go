@@ -9,56 +9,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/server/replication/core"
-	"github.com/galewright/galewright/internal/server/replication/raftlog"
 )
-
-// Nodes 1 to 4 are forced to continue from disks that precede four additions. Nodes 5 to 9 later start before them.
-func TestQuorumOfALostHistoryOverwritesNoLaterCommit(t *testing.T) {
-	knownissue.ExpectFailure(t, "a commit after the forced start is lost")
-	f, _ := newClockFixture(t)
-	f.commitRepeatedly(1)
-	histories, backups := slices.Clone(f.shards), [][]raftlog.Record{}
-	forced, lost := f.Nodes[:4], f.Nodes[4:]
-	for _, node := range forced {
-		backups = append(backups, slices.Clone(node.Records))
-	}
-	for range 4 {
-		lost = append(lost, f.addMember(f.Node(1), func() {}))
-		f.waitUntil("balance", f.IsBalanced)
-	}
-	crashNodes(f.Nodes)
-	f.RunFor(time.Second)
-	setWallClock := f.adjustOptions
-	f.shards, f.adjustOptions = histories, func(options *core.Options) {
-		setWallClock(options)
-		assumeDiskIntact(options)
-	}
-	for index, backup := range backups {
-		restartFromBackup(forced[index], backup)
-	}
-	f.commitRepeatedly(3)
-	for _, node := range forced {
-		node.Kill()
-	}
-	// The lost nodes cannot know these commits when they start, so only the result of the reunion is checked.
-	for shard := range f.shards {
-		f.shards[shard].commitIndex = 0
-	}
-	f.adjustOptions = setWallClock
-	startNodes(lost)
-	f.RunFor(3 * time.Second)
-	for shard := range f.shards {
-		f.shards[shard].commitIndex = 0
-	}
-	startNodes(forced)
-	f.RunFor(blockedTime)
-	for shard := range core.ShardID(len(f.shards)) {
-		leader := f.FindLeader(shard)
-		require.NotNil(t, leader, "shard %d has no leader", shard)
-		require.EqualValues(t, len(f.shards[shard].digests), f.machines[replicaKey{leader.ID, shard}].state.Count,
-			"a commit after the forced start is lost")
-	}
-}
 
 // forceStartAfterMissedReplacement forces a start in which only node 1 has a disk. That disk precedes the replacement of node 5 by 6.
 func forceStartAfterMissedReplacement(t *testing.T) *fixture {

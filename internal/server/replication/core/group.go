@@ -29,6 +29,10 @@ type group struct {
 	isDiverged bool
 	// lostReplicas is the latest configuration of a lost history that a peer has sent, or nil.
 	lostReplicas *schema.ReplicaSet
+	// forcedStartTerm is the fence term of this process's latest forced start of a replica, or 0.
+	forcedStartTerm uint64
+	// discardedLineage is a committed lineage of which that start found no log, or 0.
+	discardedLineage uint64
 
 	// leader is the node that last claimed to lead, in leaderTerm, or zero.
 	leader, leaderTerm uint64
@@ -58,6 +62,7 @@ func (g *group) tick(isHeartbeat bool) {
 	if g.leader != 0 && !g.core.isHeard(g.leader) {
 		g.setLeader(0, g.leaderTerm)
 	}
+	g.stopIfOfLostLineage()
 	switch {
 	case g.replica != nil:
 		g.replica.tick(isHeartbeat)
@@ -91,14 +96,19 @@ func (g *group) receive(from uint64, message *schema.GroupMessage) {
 		g.restart.fenceReplyReceived(from, message.FenceReply)
 	case message.LogCopy != nil && g.restart != nil:
 		g.restart.logCopyReceived(message.LogCopy)
-	case message.Raft != nil && g.replica != nil && g.acceptGeneration(from, message.Generations):
-		g.replica.messageReceived(from, message.Raft)
+	case message.Raft != nil && g.acceptLineage(from, message.Lineage) &&
+		g.replica != nil && g.acceptGeneration(from, message.Generations):
+		g.replica.messageReceived(from, message)
 	}
 }
 
 func (g *group) advanceCommittedReplicas(replicas *schema.ReplicaSet) {
-	if g.committedReplicas.Precedes(replicas) {
-		g.committedReplicas = replicas
+	if !replicas.Supersedes(g.committedReplicas) {
+		return
+	}
+	isNewLineage := replicas.Lineage > g.committedReplicas.GetLineage()
+	if g.committedReplicas = replicas; isNewLineage {
+		g.leaveEarlierLineage()
 	}
 }
 
@@ -110,12 +120,11 @@ func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
 		return
 	}
 	g.advanceCommittedReplicas(replicas)
-	if replicas.Includes(g.core.id) || !g.log.GetTombstone().Precedes(replicas) ||
-		replicas.Precedes(g.committedReplicas) {
+	if replicas.Includes(g.core.id) || !replicas.Supersedes(g.log.GetTombstone()) || g.committedReplicas.Supersedes(replicas) {
 		return
 	}
 	g.updateLog()
-	if replicas.Precedes(g.findLogReplicas()) {
+	if replicas.Precedes(g.findLogReplicas()) && !g.lacksLineage() {
 		return
 	}
 	if !g.log.IsEmpty() {

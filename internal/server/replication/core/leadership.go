@@ -93,8 +93,9 @@ func (l *leadership) enqueueProposal(p proposal) error {
 
 // submitRequests passes queued reads and proposals to Raft.
 func (l *leadership) submitRequests() {
+	isLineageCurrent := l.recordForcedStart()
 	canRead := len(l.queuedReads) > 0 && len(l.activeReads) == 0
-	canPropose := len(l.queued) > 0 && len(l.batches) < l.getBatchLimit() &&
+	canPropose := isLineageCurrent && len(l.queued) > 0 && len(l.batches) < l.getBatchLimit() &&
 		(len(l.batches) < immediateBatchCount || l.submittedAt < l.group.core.now)
 	if !canRead && !canPropose {
 		return
@@ -158,7 +159,7 @@ func (l *leadership) completeReads(confirmed []raft.ReadState) {
 // updateLeadership begins or ends the leadership according to Raft's state.
 func (g *group) updateLeadership() {
 	term := g.log.GetCurrentTerm()
-	isLeader := g.replica.election.state == raft.StateLeader && g.replica.appliedTerm == term
+	isLeader := g.replica.election.state == raft.StateLeader && g.replica.appliedTerm == term && !g.lacksLineage()
 	if g.leadership != nil && (!isLeader || g.leadership.term != term) {
 		g.endLeadership(ErrNotLeader, ErrLeadershipLost)
 	}

@@ -74,6 +74,8 @@ type faultInjector struct {
 	isChangingMembership bool
 	// leaving is the node of the latest removal, or nil.
 	leaving *replicationsim.Node
+	// keepsDisks disables wipes and rollbacks.
+	keepsDisks bool
 }
 
 func newFaultInjector(f *fixture) *faultInjector {
@@ -145,7 +147,7 @@ func (i *faultInjector) drainAndRestart(node *replicationsim.Node) {
 }
 
 func (i *faultInjector) loseState(node *replicationsim.Node) {
-	if len(i.damaged) > 1 {
+	if i.keepsDisks || len(i.damaged) > 1 {
 		return
 	}
 	if len(i.damaged) == 0 {

@@ -131,6 +131,7 @@ func newChange(current *schema.ReplicaSet, kind raftpb.ConfChangeType, node uint
 	result := &schema.ReplicaSet{
 		Voters:   slices.DeleteFunc(slices.Clone(current.Voters), isChanged),
 		Learners: slices.DeleteFunc(slices.Clone(current.Learners), isChanged),
+		Lineage:  current.Lineage,
 	}
 	switch kind {
 	case raftpb.ConfChangeAddNode:

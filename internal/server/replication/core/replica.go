@@ -26,6 +26,8 @@ type replica struct {
 	election electionTimer
 	// responseTerms holds the highest term in which each node has sent a vote or an acknowledgement.
 	responseTerms map[uint64]uint64
+	// followerForcedStartTerm is the highest forced_start_term that came with a vote or an acknowledgement.
+	followerForcedStartTerm uint64
 
 	// replicas is the configuration at the last applied entry.
 	appliedIndex, appliedTerm uint64
@@ -99,9 +101,9 @@ func (r *replica) tick(isHeartbeat bool) {
 	r.hasInput = true
 }
 
-func (r *replica) messageReceived(from uint64, encoded []byte) {
+func (r *replica) messageReceived(from uint64, wrapped *schema.GroupMessage) {
 	message := &raftpb.Message{}
-	if err := proto.Unmarshal(encoded, message); err != nil || message.GetFrom() != from {
+	if err := proto.Unmarshal(wrapped.Raft, message); err != nil || message.GetFrom() != from {
 		r.group.logger.Warn("malformed Raft message", "peer", from, "error", err)
 		return
 	}
@@ -111,6 +113,9 @@ func (r *replica) messageReceived(from uint64, encoded []byte) {
 	}
 	if raft.IsResponseMsg(kind) && kind != raftpb.MsgPreVoteResp {
 		r.responseTerms[from] = max(r.responseTerms[from], message.GetTerm())
+		if !message.GetReject() {
+			r.followerForcedStartTerm = max(r.followerForcedStartTerm, wrapped.ForcedStartTerm)
+		}
 	}
 	switch kind {
 	case raftpb.MsgPreVote:
@@ -250,6 +255,9 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		r.step(message)
 		return
 	}
+	if !raft.IsResponseMsg(message.GetType()) && g.lacksLineage() {
+		return
+	}
 	// A response that was waiting for its sync must not carry the generation of a later replica.
 	if g.replica != r || g.leadership.suppressesMessage(message) || g.leadership.isCommitNotice(message) {
 		return
@@ -257,6 +265,9 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	encoded, err := proto.Marshal(message)
 	c.recordFailure(err)
 	wrapped := &schema.GroupMessage{Group: g.index, Raft: encoded, Generations: g.log.GetGenerations()}
+	if wrapped.Lineage = g.committedReplicas.GetLineage(); g.forcedStartTerm > wrapped.Lineage {
+		wrapped.ForcedStartTerm = g.forcedStartTerm
+	}
 	if message.GetType() != raftpb.MsgSnap {
 		c.outbox.addMessage(to, wrapped)
 		return

@@ -31,6 +31,8 @@ type restart struct {
 	floors map[uint64]*schema.Position
 	// source is the peer of the latest request.
 	source uint64
+	// discardedLineage is a committed lineage that the best log of the latest quorum lacks, or 0.
+	discardedLineage uint64
 
 	startTime, retryTime, copyTimeout time.Duration
 }
@@ -139,12 +141,17 @@ func (r *restart) evaluateReplies() {
 	for _, id := range slices.Sorted(maps.Keys(r.replies)) {
 		reply := r.replies[id]
 		maxTerm = max(maxTerm, reply.Term)
-		if reply.Last.Compare(best.Last) > 0 {
+		if g.isBetterLog(reply, best) {
 			source, best = id, reply
 		}
 	}
+	if !g.needsReplica() || !r.hasQuorum(best.LogReplicas) && !r.mayBootstrap(best.Last) {
+		return
+	}
+	if r.discardedLineage = 0; !g.hasLineage(best.LogReplicas) {
+		r.discardedLineage = g.committedReplicas.Lineage
+	}
 	switch {
-	case !g.needsReplica(), !r.hasQuorum(best.LogReplicas) && !r.mayBootstrap(best.Last):
 	case r.phase == phasePoll:
 		r.maxTerm = g.core.skipLostTerms(max(maxTerm, getFenceTerm(g.log.GetGenerations().FindGeneration(g.core.id))))
 		g.generation = g.core.computeGeneration(r.maxTerm + 1)
@@ -170,7 +177,14 @@ func (r *restart) evaluateReplies() {
 // can use if replicas is the last configuration in the best log.
 func (r *restart) hasQuorum(replicas *schema.ReplicaSet) bool {
 	g := r.group
-	if replicas == nil || replicas.Precedes(g.committedReplicas) || g.log.IsEmpty() && !replicas.Includes(g.core.id) {
+	if replicas == nil || g.log.IsEmpty() && !replicas.Includes(g.core.id) {
+		return false
+	}
+	if !g.hasLineage(replicas) {
+		// If every member has answered, no log of the committed lineage survives.
+		return g.core.config.AssumeDiskIntact && len(r.listUnanswered()) == 0
+	}
+	if replicas.Precedes(g.committedReplicas) {
 		return false
 	}
 	return r.intersectsMajorities(replicas.Voters) && r.intersectsMajorities(replicas.PreviousVoters)
@@ -281,6 +295,9 @@ func (r *restart) startReplica() {
 	}
 	g.logger.Debug("replica started", "term", g.log.GetCurrentTerm(), "duration", g.core.now-r.startTime)
 	g.log.SetStartedGeneration(g.generation)
+	if g.core.config.AssumeDiskIntact {
+		g.beginLineage(r.maxTerm+1, r.discardedLineage)
+	}
 	g.createReplica()
 }
 

@@ -57,7 +57,7 @@ func (c *Core) describeAwaitedNodes() string {
 func (g *group) isRecovered() bool {
 	syncedOffset := g.core.writer.syncedOffset
 	if g.replica != nil {
-		return g.replica.startOffset <= syncedOffset
+		return g.replica.startOffset <= syncedOffset && !g.lacksLineage()
 	}
 	return !g.isDiverged && !slices.Contains(g.committedReplicas.GetVoters(), g.core.id) &&
 		g.log.GetOffset() <= syncedOffset

@@ -53,14 +53,14 @@ func updatePlacements(topology *schema.Topology) {
 // adoptTopology switches to a committed topology if it is newer.
 func (c *Core) adoptTopology(topology *schema.Topology) {
 	isEmpty := func(assigned *schema.Placement) bool { return len(assigned.Nodes) == 0 }
-	if topology.GetPosition().Compare(c.topology.GetPosition()) <= 0 || len(topology.Placements) != len(c.groups) ||
+	if topology.Compare(c.topology) <= 0 || len(topology.Placements) != len(c.groups) ||
 		slices.ContainsFunc(topology.Placements, isEmpty) {
 		return
 	}
 	previous := c.topology.CloneVT()
 	c.topology = topology
 	c.config.Disk.SetTopology(topology)
-	if previous.Term = topology.Term; previous.EqualVT(topology) {
+	if previous.Term, previous.Lineage = topology.Term, topology.Lineage; previous.EqualVT(topology) {
 		return
 	}
 	for _, member := range topology.Members {
@@ -91,7 +91,8 @@ func (c *Core) submitTopology(edited *schema.Topology) {
 func (c *Core) proposeTopology(topology *schema.Topology) {
 	c.confirmTopology()
 	l := c.getTopologyGroup().leadership
-	if l != nil && topology.Version == c.topology.Version+1 && topology.Term == c.topology.Term {
+	if l != nil && topology.Version == c.topology.Version+1 && topology.Term == c.topology.Term &&
+		topology.Lineage == l.group.replica.replicas.Lineage {
 		if err := l.enqueueProposal(proposal{command: schema.Encode(topology)}); err != nil {
 			c.config.Logger.Warn("topology change dropped", "error", err)
 		}

@@ -22,12 +22,19 @@ func (r *ReplicaSet) Precedes(other *ReplicaSet) bool {
 	return r.GetPosition().Compare(other.GetPosition()) < 0
 }
 
-// GetPosition orders topologies by term and then by version, since a lost history may have reached a later version.
-func (t *Topology) GetPosition() *Position { return &Position{Term: t.Term, Index: t.Version} }
+// Supersedes orders committed configurations by lineage and then by position. A nil configuration is the oldest.
+func (r *ReplicaSet) Supersedes(other *ReplicaSet) bool {
+	return cmp.Or(cmp.Compare(r.GetLineage(), other.GetLineage()), r.GetPosition().Compare(other.GetPosition())) > 0
+}
 
-// GetTopologyPosition returns [Topology.GetPosition] of the sender's topology.
-func (a *Announcement) GetTopologyPosition() *Position {
-	return &Position{Term: a.TopologyTerm, Index: a.TopologyVersion}
+// Compare orders topologies by lineage, term and version, since a lost history may have reached a later term or version.
+func (t *Topology) Compare(other *Topology) int {
+	return cmp.Or(cmp.Compare(t.Lineage, other.Lineage), cmp.Compare(t.Term, other.Term), cmp.Compare(t.Version, other.Version))
+}
+
+// CompareTopology is [Topology.Compare] of the sender's topology with other.
+func (a *Announcement) CompareTopology(other *Topology) int {
+	return (&Topology{Lineage: a.TopologyLineage, Term: a.TopologyTerm, Version: a.TopologyVersion}).Compare(other)
 }
 
 // FindMember returns the member with the given ID, or nil.

@@ -206,7 +206,7 @@ func (x *Identity) GetCreatedAtMs() int64 {
 	return 0
 }
 
-// GroupMessage is addressed to one Raft group and has at most one other field set, besides generations.
+// GroupMessage is addressed to one Raft group and has at most one other field set, besides those from generations onward.
 type GroupMessage struct {
 	unknownFields []byte
 	Group         uint32 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -218,6 +218,10 @@ type GroupMessage struct {
 	LogCopy     *LogCopy     `protobuf:"bytes,6,opt,name=log_copy,json=logCopy,proto3" json:"logCopy,omitempty"`
 	// Those that the sender knows. With raft, its own entry is that of the sending replica. Releases before format 4 omit it.
 	Generations *Generations `protobuf:"bytes,7,opt,name=generations,proto3" json:"generations,omitempty"`
+	// With raft, the highest ReplicaSet.lineage that the sender knows to be committed.
+	Lineage uint64 `protobuf:"varint,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// With raft, the term of the sender's forced start while that exceeds lineage, or 0.
+	ForcedStartTerm uint64 `protobuf:"varint,9,opt,name=forced_start_term,json=forcedStartTerm,proto3" json:"forcedStartTerm,omitempty"`
 }
 
 func (x *GroupMessage) Reset() {
@@ -273,6 +277,20 @@ func (x *GroupMessage) GetGenerations() *Generations {
 		return x.Generations
 	}
 	return nil
+}
+
+func (x *GroupMessage) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetForcedStartTerm() uint64 {
+	if x != nil {
+		return x.ForcedStartTerm
+	}
+	return 0
 }
 
 // Generations holds the latest known start of each node's replica of one group. The lists have equal lengths.
@@ -337,6 +355,8 @@ type ReplicaSet struct {
 	Learners      []uint64  `protobuf:"varint,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// The voters of the preceding configuration, if they differ.
 	PreviousVoters []uint64 `protobuf:"varint,4,rep,packed,name=previous_voters,json=previousVoters,proto3" json:"previousVoters,omitempty"`
+	// The term in which the group recorded its latest forced start, or 0. It is 0 before format 4.
+	Lineage uint64 `protobuf:"varint,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
 }
 
 func (x *ReplicaSet) Reset() {
@@ -371,6 +391,13 @@ func (x *ReplicaSet) GetPreviousVoters() []uint64 {
 		return x.PreviousVoters
 	}
 	return nil
+}
+
+func (x *ReplicaSet) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 // Round ties a reply to one round of one process.
@@ -775,9 +802,10 @@ type Announcement struct {
 	// That of the sender's own entry in its configuration.
 	Zone string `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The time of one sync, or 0 while the disk is healthy.
-	SlowSyncMs   uint32 `protobuf:"varint,11,opt,name=slow_sync_ms,json=slowSyncMs,proto3" json:"slowSyncMs,omitempty"`
-	TopologyTerm uint64 `protobuf:"varint,12,opt,name=topology_term,json=topologyTerm,proto3" json:"topologyTerm,omitempty"`
-	Region       string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
+	SlowSyncMs      uint32 `protobuf:"varint,11,opt,name=slow_sync_ms,json=slowSyncMs,proto3" json:"slowSyncMs,omitempty"`
+	TopologyTerm    uint64 `protobuf:"varint,12,opt,name=topology_term,json=topologyTerm,proto3" json:"topologyTerm,omitempty"`
+	TopologyLineage uint64 `protobuf:"varint,13,opt,name=topology_lineage,json=topologyLineage,proto3" json:"topologyLineage,omitempty"`
+	Region          string `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
 	// Only between regions.
 	Timing *Timing `protobuf:"bytes,15,opt,name=timing,proto3" json:"timing,omitempty"`
 }
@@ -868,6 +896,13 @@ func (x *Announcement) GetSlowSyncMs() uint32 {
 func (x *Announcement) GetTopologyTerm() uint64 {
 	if x != nil {
 		return x.TopologyTerm
+	}
+	return 0
+}
+
+func (x *Announcement) GetTopologyLineage() uint64 {
+	if x != nil {
+		return x.TopologyLineage
 	}
 	return 0
 }
@@ -973,6 +1008,8 @@ type Topology struct {
 	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The latest term of the topology group in which this version is known to have been current. 0 before format 4.
 	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	// ReplicaSet.lineage of the topology group in that term.
+	Lineage uint64 `protobuf:"varint,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 }
 
 func (x *Topology) Reset() {
@@ -1019,6 +1056,13 @@ func (x *Topology) GetIncarnation() uint64 {
 func (x *Topology) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Topology) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return 0
 }
@@ -1185,6 +1229,8 @@ func (m *GroupMessage) CloneVT() *GroupMessage {
 	}
 	r := new(GroupMessage)
 	r.Group = m.Group
+	r.Lineage = m.Lineage
+	r.ForcedStartTerm = m.ForcedStartTerm
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
 	r.Fence = protobuf_go_lite.CloneVTValue(m.Fence)
 	r.FenceReply = protobuf_go_lite.CloneVTValue(m.FenceReply)
@@ -1240,6 +1286,7 @@ func (m *ReplicaSet) CloneVT() *ReplicaSet {
 		return (*ReplicaSet)(nil)
 	}
 	r := new(ReplicaSet)
+	r.Lineage = m.Lineage
 	r.Position = protobuf_go_lite.CloneVTValue(m.Position)
 	r.Voters = protobuf_go_lite.CloneSlice(m.Voters)
 	r.Learners = protobuf_go_lite.CloneSlice(m.Learners)
@@ -1439,6 +1486,7 @@ func (m *Announcement) CloneVT() *Announcement {
 	r.Zone = m.Zone
 	r.SlowSyncMs = m.SlowSyncMs
 	r.TopologyTerm = m.TopologyTerm
+	r.TopologyLineage = m.TopologyLineage
 	r.Region = m.Region
 	r.Leaderships = protobuf_go_lite.CloneVTSlice(m.Leaderships)
 	r.Metadata = protobuf_go_lite.CloneBytes(m.Metadata)
@@ -1497,6 +1545,7 @@ func (m *Topology) CloneVT() *Topology {
 	r.Version = m.Version
 	r.Incarnation = m.Incarnation
 	r.Term = m.Term
+	r.Lineage = m.Lineage
 	r.Members = protobuf_go_lite.CloneVTSlice(m.Members)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
 	r.ChangeIds = protobuf_go_lite.CloneSlice(m.ChangeIds)
@@ -1692,6 +1741,12 @@ func (this *GroupMessage) EqualVT(that *GroupMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Generations, that.Generations) {
 		return false
 	}
+	if this.Lineage != that.Lineage {
+		return false
+	}
+	if this.ForcedStartTerm != that.ForcedStartTerm {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1762,6 +1817,9 @@ func (this *ReplicaSet) EqualVT(that *ReplicaSet) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.PreviousVoters, that.PreviousVoters) {
+		return false
+	}
+	if this.Lineage != that.Lineage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2065,6 +2123,9 @@ func (this *Announcement) EqualVT(that *Announcement) bool {
 	if this.TopologyTerm != that.TopologyTerm {
 		return false
 	}
+	if this.TopologyLineage != that.TopologyLineage {
+		return false
+	}
 	if this.Region != that.Region {
 		return false
 	}
@@ -2153,6 +2214,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 		return false
 	}
 	if this.Term != that.Term {
+		return false
+	}
+	if this.Lineage != that.Lineage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2502,6 +2566,16 @@ func (m *GroupMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ForcedStartTerm != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ForcedStartTerm))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.Lineage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Lineage))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Generations != nil {
 		size, err := m.Generations.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2680,6 +2754,11 @@ func (m *ReplicaSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Lineage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Lineage))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.PreviousVoters) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.PreviousVoters)
@@ -3285,6 +3364,11 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if m.TopologyLineage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TopologyLineage))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.TopologyTerm != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TopologyTerm))
 		i--
@@ -3482,6 +3566,11 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Lineage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Lineage))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Term != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -3739,6 +3828,8 @@ func (m *GroupMessage) SizeVT() (n int) {
 		l = m.Generations.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Lineage)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ForcedStartTerm)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3780,6 +3871,7 @@ func (m *ReplicaSet) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Voters)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Learners)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.PreviousVoters)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Lineage)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3969,6 +4061,7 @@ func (m *Announcement) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SlowSyncMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TopologyTerm)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TopologyLineage)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
@@ -4025,6 +4118,7 @@ func (m *Topology) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.ChangeIds)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Lineage)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4543,6 +4637,24 @@ func (m *GroupMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
+			m.Lineage = 0
+			m.Lineage, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForcedStartTerm", wireType)
+			}
+			m.ForcedStartTerm = 0
+			m.ForcedStartTerm, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4855,6 +4967,15 @@ func (m *ReplicaSet) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreviousVoters", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
+			m.Lineage = 0
+			m.Lineage, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex
@@ -5791,6 +5912,15 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TopologyLineage", wireType)
+			}
+			m.TopologyLineage = 0
+			m.TopologyLineage, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
@@ -6089,6 +6219,15 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Term = 0
 			m.Term, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
+			m.Lineage = 0
+			m.Lineage, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
