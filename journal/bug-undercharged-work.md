@@ -12,3 +12,17 @@ although each freeze decodes the whole history.
 **Wrong guess.** On reading the code, we had dismissed the first, since the budget did count each transfer. It counted 4 bytes.
 
 **Tests.** `TestRepeatedHellosPayForTheOutcomesThatTheyOmit` and `TestFreezeReportsPayForTheHistoryThatTheyVisit`.
+
+## Requests of an ended session
+
+**Found by** an independent model tester, as a lead about `confirm_transfers`.
+
+**Symptom.** In the leader's test fixture, each request of an ended session with 4,096 files took a follower 7 ms, and the budget allowed 1,000 a second.
+
+**Cause.** Followers hold a settled session packed, so any command for it decodes and encodes all of it. The search for the confirmed transfers, which the lead suspected, took 50 µs.
+
+**Fix.** Both are charged.
+
+**Cost.** After the end of a session of 450 KB, its peer gets about five requests a second. A confirmation that is awaited precedes the settlement, and pays only for the search.
+
+**Test.** `TestRequestsOfAnEndedSessionPayForItsSize`.

@@ -120,6 +120,13 @@ func (s *session) estimateWork(request *wire.Request) int {
 	if count := len(request.GetRecordFreezes().GetFreezes()); count > 0 {
 		work += freezeWork * count * min(int(s.state.Freezes.GetCount())+count, wire.MaxFreezeCount)
 	}
+	if s.state.HasEnded() || request.GetConfirmTransfers() != nil {
+		work += transferWork * len(s.state.Transfers)
+	}
+	if s.state.IsSettled() {
+		// Followers hold it packed, so they decode and encode all of it for each command.
+		work += s.size
+	}
 	for _, transfer := range s.listNamedTransfers(request) {
 		work += transfer.SizeVT() + rangeWork*len(transfer.Saved)
 	}

@@ -121,3 +121,27 @@ func TestFreezeReportsPayForTheHistoryThatTheyVisit(t *testing.T) {
 	require.Equal(t, wire.Result_APPLIED, expert.getReply(ids[0]).GetResult())
 	require.Equal(t, wire.Result_RETRY_LATER, expert.getReply(ids[3]).GetResult())
 }
+
+// Each follower decodes and encodes a settled session for every command.
+func TestRequestsOfAnEndedSessionPayForItsSize(t *testing.T) {
+	requests := map[string]*wire.Request{
+		"confirmation": {Operation: &wire.Request_ConfirmTransfers{ConfirmTransfers: &wire.ConfirmTransfers{Incomplete: []uint64{1}}}},
+		"path":         {Operation: &wire.Request_DropPath{DropPath: &wire.DropPath{Path: 1}}},
+		"offer":        registrytest.NewChanges(registrytest.NewOffer(5000)),
+	}
+	for name, request := range requests {
+		f := newFixture(t, Policy{})
+		field, expert := f.joinSession()
+		field.changeTransfers(1000, registrytest.NewOffer)
+		leave := &wire.Intent{Generation: 1, Sequence: 1, Left: true}
+		field.submitRequest(&wire.Request{Operation: &wire.Request_SetIntent{SetIntent: leave}})
+		f.advanceTime(time.Second)
+		size, commitCount := f.leaders[1].replicas[sessionShard].led.getSize(), f.commitCount
+		for range time.Second / TickInterval {
+			expert.submitRequest(request)
+			f.advanceTime(TickInterval)
+		}
+		require.Greater(t, f.commitCount, commitCount+1, name)
+		require.Less(t, (f.commitCount-commitCount)*size, 3*workRate/2, name)
+	}
+}
