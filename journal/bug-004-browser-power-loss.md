@@ -18,21 +18,50 @@ logged: they hold no saved chunk, and their loss fails the transfer with that re
 |---|---|
 | Delay the acknowledgement until the writeback | 35 s for each photo |
 | Keep all chunks in IndexedDB | A second file format beside the one that users have, and 32,768 records for a large file |
-| Force a LevelDB compaction with huge names | Depends on internals, and leaves Chromium's index of origins unsynced |
 
 The first replay sometimes never finished. Chromium resets its service worker storage after a power loss, which was the wrong suspect:
 Comlink had closed the worker's port when its temporary proxy was garbage collected.
 
 **Cost.** Bytes that arrive in a file's first two minutes are written twice and take twice the quota for that time, and each flush has
-one more sync. A system that delays its writeback by more than two minutes still has the gap; no web interface syncs the name.
+one more sync.
 
 **Test.** "a verified file and saved chunks survive a power loss in a new profile" in `web/test/browser/durability.test.ts`, which
 shuts down a real ext4 under the browser.
 
-## A writeback that is over two minutes late (open)
+## A writeback that is over two minutes late
 
-A page can neither force the write of a name nor observe it, so no time limit is safe. Two designs would close the gap, and neither was built. Keeping the log
-until its file is deleted doubles the storage of every received file, so a file that fits today would fail. Writing every file only to an
-[overlay](bug-005-browser-full-disk.md) avoids that, but changes the format of all files, and its speed at 2 GB is unmeasured.
+**Cause.** The log was deleted by age alone. We had argued that a page cannot force the write of a name, which an independent model tester rejected. It can.
 
-**Test.** "a saved chunk survives a power loss after its redo log has expired, but before the writeback" in `web/test/browser/session-store.test.ts` is expected to fail.
+**Fix.** Before a log is deleted, the worker creates and removes an entry with a name of 64 KiB 47 times. That fills two of LevelDB's write buffers. LevelDB syncs the table
+into which it moves the first, and blocks the write that follows the second until then. One such *name sync* covers all entries that exist. The two minutes stay, in case Chromium changes.
+
+Each row is a real shutdown of ext4 under Chromium 156, with only the file's content synced.
+
+| Root | Name sync | Chromium's record of the origin | File |
+|---|---|---|---|
+| Default | No | Written back | Lost |
+| Default | Yes | Written back | Present |
+| Default | Yes | Not written back | Lost |
+| Storage bucket | No | It needs none | Lost |
+| Storage bucket | Yes | It needs none | Present |
+
+**Cost.** About 0.7 s and 10 MB of writes, at most once in two minutes while files arrive. Writes of that tab's files wait meanwhile. It depends on Chromium's internals, which the test checks.
+
+**Tests.** "a saved chunk survives a power loss after its redo log has expired, but before the writeback" and the test after it in `web/test/browser/session-store.test.ts`.
+
+## What remains, and the attempts that failed
+
+**A new origin.** Chromium appends one record to another unsynced LevelDB log at an origin's first use of OPFS, and deletes the files of an origin without that record. A page causes no
+second write to that database, so it cannot fill its buffers. A power loss still erases files if that one record is not written back within two minutes.
+
+**Under 32 MiB of free space.** The name sync is skipped. Without that guard and with 1 to 4.6 MB free, it failed in 4 of 4 runs, and Chromium then reported an existing file as
+missing until space was freed. Keeping the log instead would fail a file that needs the log's space.
+
+| Attempt | Result |
+|---|---|
+| Keep the files in a storage bucket, which has no such record | It survives the power loss, but loses more. After 8 KiB of Chromium's quota database were damaged, the browser had erased the bucket and kept the default root. On a full disk, a starting browser reported the bucket's file as missing, where the default root gives an error. A page of an earlier release, which a rolling upgrade can still serve, would see none of its files |
+| Delete the log once a later start of the browser sees the entry | That is no evidence. Chromium reuses its log without a sync, and reads it from the page cache. No web interface reports a reboot |
+| Keep files only in an [overlay](bug-005-browser-full-disk.md) | IndexedDB did not open in a browser that started on a full disk, and Chromium closes it after any failed write. No file could be downloaded to make space. Not built further |
+| Keep the log until its file is deleted | Not built: it doubles every received file. Deleting logs only when space runs out would fill the disk with copies, at which point Chromium evicts whole origins |
+
+**Test.** "a saved chunk survives a power loss before the writeback of the record of a new origin" is expected to fail.

@@ -1,15 +1,18 @@
 // flush() covers the content of an OPFS file, but not its name: Chromium appends names to a log that it never syncs.
-// So the flushed writes to a new entry are also kept in IndexedDB, until the operating system has written that log.
+// So the flushed writes to a new entry are also kept in IndexedDB, until its name has been synced and is old.
 
 import type { DBSchema, IDBPDatabase } from "idb";
 import { ignoreDenial, runUnderLock } from "./availability.js";
 import { Database, type WriteTransaction } from "./database.js";
-import { ignoreMissing } from "./errors.js";
+import { ignoreMissing, logFailure } from "./errors.js";
 import { openSessionDirectory, STORAGE_NAME } from "./layout.js";
 import { getOverlayMarkerName, removeOverlay } from "./overlay.js";
 import { useSyncHandle, writeFully } from "./sync-handle.js";
 
-/** Linux writes a dirty page within 35 s by default. The rest allows for a busy disk and for power-saving settings. */
+/**
+ * Covers what syncEntryNames does not, such as Chromium's record of a new origin. Linux writes a dirty page within 35 s
+ * by default. The rest allows for a busy disk and for power-saving settings.
+ */
 const WRITEBACK_TIMEOUT_MS = 120_000;
 
 /** The key of a session and role, and the name of an entry in its directory. */
@@ -116,14 +119,38 @@ export async function isEntryLost([key, name]: EntryPath): Promise<boolean> {
   );
 }
 
-/** Deletes the log of each entry that has existed for `minAgeMs`. */
-export async function deleteExpiredLogs(minAgeMs: number = WRITEBACK_TIMEOUT_MS): Promise<void> {
+/** Returns the entries that exist and have done so for `minAgeMs`. */
+export async function listExpiredEntries(minAgeMs: number = WRITEBACK_TIMEOUT_MS): Promise<LoggedEntry[]> {
+  const entries: LoggedEntry[] = [];
+  for (const entry of await listEntries()) {
+    if (Date.now() - (entry.createdAt ?? Infinity) >= minAgeMs && !(await isLost(entry))) entries.push(entry);
+  }
+  return entries;
+}
+
+/** Differs for an entry that has been created again. */
+function formatEntry({ path, createdAt }: LoggedEntry): string {
+  return JSON.stringify([path, createdAt]);
+}
+
+/** The entries that existed at the start of the last `syncNames`, so that a batch of files shares one. */
+let syncedEntries = new Set<string>();
+
+/**
+ * Deletes the log of each entry that has existed for `minAgeMs`, after `syncNames`. A failure of that does not keep
+ * the logs, because a waiting file may need their space.
+ */
+export async function deleteExpiredLogs(syncNames: () => Promise<void>, minAgeMs?: number): Promise<void> {
+  const isSynced = (entry: LoggedEntry): boolean => syncedEntries.has(formatEntry(entry));
   await runUnderLock(LOG_NAME, async (): Promise<void> => {
-    const paths: EntryPath[] = [];
-    for (const entry of await listEntries()) {
-      if (Date.now() - (entry.createdAt ?? Infinity) >= minAgeMs && !(await isLost(entry))) paths.push(entry.path);
+    let expired = await listExpiredEntries(minAgeMs);
+    if (!expired.every(isSynced)) {
+      const existing = await listExpiredEntries(-Infinity);
+      const isSuccessful = await syncNames().then((): boolean => true, logFailure("sync the names of stored files"));
+      syncedEntries = new Set((isSuccessful ? existing : expired).map(formatEntry));
+      expired = (await listExpiredEntries(minAgeMs)).filter(isSynced);
     }
-    if (paths.length > 0) await deleteLogs(paths);
+    if (expired.length > 0) await deleteLogs(expired.map(({ path }: LoggedEntry): EntryPath => path));
   });
 }
 
@@ -146,8 +173,10 @@ function replayWrites(path: EntryPath, handle: FileSystemSyncAccessHandle): Prom
 }
 
 /** Creates the entries whose names a power loss has erased. It runs only in a worker. */
-export function replayLostEntries(requireFreeSpace: () => Promise<void>): Promise<void> {
-  return runUnderLock(LOG_NAME, async (): Promise<void> => {
+export async function replayLostEntries(requireFreeSpace: () => Promise<void>): Promise<void> {
+  // A suspended tab can hold the lock.
+  if ((await listLostEntries()).length === 0) return;
+  await runUnderLock(LOG_NAME, async (): Promise<void> => {
     for (const path of await listLostEntries()) {
       await requireFreeSpace();
       if (!(await setCreationTime(path, null))) continue;

@@ -7,6 +7,7 @@ import { EntryOpener, type EntryHandle } from "./entry-opener.js";
 import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, isQuotaError, logFailure } from "./errors.js";
 import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
 import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
+import { needsNameSync, syncEntryNames } from "./name-sync.js";
 import { Overlay } from "./overlay.js";
 import { IDLE_RETENTION_MS, removeIdleSessions } from "./reclamation.js";
 import {
@@ -50,12 +51,25 @@ export class SessionStore {
   private openingCount: number = 0;
   private idleTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly replacement: PromiseWithResolvers<void> = Promise.withResolvers();
+  /** Files wait for it, because they could take the free space that it has found. */
+  private nameSync: Promise<unknown> | undefined;
   private newestImport: Promise<unknown> = Promise.resolve();
 
   /** Undoes the effects of a power loss on all sessions. */
   readonly recoverEntries: () => Promise<void> = cacheUntilFailure((): Promise<void> =>
     replayLostEntries((): Promise<void> => this.reserve.requireFreeSpace()),
   );
+
+  /** Deletes the expired logs of all sessions. */
+  trimRedoLog(minAgeMs?: number): Promise<void> {
+    return deleteExpiredLogs(async (): Promise<void> => {
+      if (!needsNameSync()) return;
+      const sync = this.reserve.requireFreeSpace().then(syncEntryNames);
+      await (this.nameSync = Promise.allSettled([sync]));
+      this.restartIdleTimer();
+      return sync;
+    }, minAgeMs);
+  }
 
   /** Must complete before any of the following methods is called. */
   async openSession(key: string, fallback: VersionedState | undefined): Promise<InstanceRecord> {
@@ -101,7 +115,7 @@ export class SessionStore {
       // The newer instance needs the exclusive handles at once, also if this page's thread is blocked or frozen.
       this.closeHandles();
     });
-    setInterval((): void => void deleteExpiredLogs().catch(logFailure("trim the redo log")), LOG_EXPIRY_INTERVAL_MS);
+    setInterval((): void => void this.trimRedoLog().catch(logFailure("trim the redo log")), LOG_EXPIRY_INTERVAL_MS);
     setInterval(
       (): void => void this.instance.saveRecord().catch(logFailure("record the time of use")),
       USE_TIME_INTERVAL_MS,
@@ -148,6 +162,7 @@ export class SessionStore {
   }
 
   async writeFile(name: string, offset: number, data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+    await this.nameSync;
     await this.runWrite(async (): Promise<void> => {
       let handle = await this.openFile(name, true);
       const isEmpty = handle instanceof Overlay ? await handle.isEmpty() : handle.getSize() === 0;
@@ -235,10 +250,15 @@ export class SessionStore {
     this.handles.clear();
   }
 
+  private restartIdleTimer(): void {
+    clearTimeout(this.idleTimer);
+    this.idleTimer = setTimeout((): void => void this.closeIdleHandles(), HANDLE_IDLE_TIMEOUT_MS);
+  }
+
   private async closeIdleHandles(): Promise<void> {
     const { idleTimer } = this;
     // The check detects cleared storage.
-    await Promise.allSettled([this.instance.checkOwnership()]);
+    if (this.key) await Promise.allSettled([this.instance.checkOwnership()]);
     if (idleTimer === this.idleTimer && this.openingCount === 0 && this.unloggedWrites.size === 0) this.closeHandles();
   }
 
@@ -280,8 +300,7 @@ export class SessionStore {
       return await this.getHandle(name, create);
     } finally {
       this.openingCount--;
-      clearTimeout(this.idleTimer);
-      this.idleTimer = setTimeout((): void => void this.closeIdleHandles(), HANDLE_IDLE_TIMEOUT_MS);
+      this.restartIdleTimer();
     }
   }
 

@@ -11,6 +11,7 @@ import { waitForExpression } from "../support/sdk-page.js";
 
 const CHROMIUM = { browsers: { expert: "chromium" }, withoutNodes: true } as const;
 const DATA_NAME = "0000000000000001.data";
+const OTHER_DATA_NAME = "0000000000000002.data";
 /** A takeover from a tab that holds only an access handle takes 2 to 3 s. */
 const TAKEOVER_TIMEOUT_MS = 4000;
 const FILE_ID = JSON.stringify({ role: "expert", sessionId: "store", transferId: "1" });
@@ -165,8 +166,39 @@ void describe("the storage worker", PARALLEL, (): void => {
 
   test("a saved chunk survives a power loss after its redo log has expired, but before the writeback", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
+      const disk = new ProfileDisk(environment, "expert");
+      const page = await openStore(await environment.openTab("expert", BLANK_URL));
+      // This writes Chromium's record of the origin.
+      disk.syncFiles();
+      // Only the first name exists at the first sync of names.
+      for (const name of [DATA_NAME, OTHER_DATA_NAME]) {
+        await page.evaluate(`saveText("${name}", 0, "${name}")`);
+        assert.equal(await page.evaluate("store.trimRedoLog(-Infinity).then(countLoggedFlushes)"), 0);
+      }
+      await disk.cutPower();
+      const reopened = await openStore(await environment.openTab("expert", BLANK_URL));
+      for (const name of [DATA_NAME, OTHER_DATA_NAME])
+        assert.equal(await reopened.evaluate(`readText("${name}").catch(({ name }) => name)`), name);
+    }, CHROMIUM));
+
+  test("an expired redo log frees its space on a nearly full disk, and its entry stays readable", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const disk = new ProfileDisk(environment, "expert");
       const page = await openWithSavedPart(environment);
-      await page.evaluate("deleteExpiredLogs(-Infinity)");
+      disk.fillSpace(4_000_000);
+      // The failed probe for free space can also fail a write of IndexedDB, which the worker's timer repeats.
+      await retryOperation(page, "store.trimRedoLog(-Infinity)");
+      assert.equal(await page.evaluate("countLoggedFlushes()"), 0);
+      await page.reload();
+      const readEntry = `${DIRECTORY_EXPRESSION}.then((directory) => directory.getFileHandle("${DATA_NAME}"))`;
+      assert.equal(await page.evaluate(`${readEntry}.then(async (file) => (await file.getFile()).text())`), "first ");
+    }, CHROMIUM));
+
+  test("a saved chunk survives a power loss before the writeback of the record of a new origin", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithSavedPart(environment);
+      await page.evaluate("store.trimRedoLog(-Infinity)");
+      // Chromium deletes the files of an origin that it has no record of.
       await eraseEntryName(page);
       const text = await page.evaluate(`readText("${DATA_NAME}").catch(({ name }) => name)`);
       await expectFailure("the entry reads as NotFoundError", (): void =>

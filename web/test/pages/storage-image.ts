@@ -15,7 +15,8 @@ export interface StorageImage {
 declare global {
   var removeIdleSessions: typeof reclamation.removeIdleSessions;
   var listOpenTimes: typeof instance.listOpenTimes;
-  var deleteExpiredLogs: typeof redoLog.deleteExpiredLogs;
+  /** Syncs no name. */
+  var deleteExpiredLogs: (minAgeMs?: number) => Promise<void>;
   var countLoggedFlushes: () => Promise<number>;
   var restoreStorage: (image: StorageImage) => Promise<void>;
   /** Returns the names of the files of all sessions. */
@@ -34,7 +35,7 @@ async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
 
 globalThis.removeIdleSessions = reclamation.removeIdleSessions;
 globalThis.listOpenTimes = instance.listOpenTimes;
-globalThis.deleteExpiredLogs = redoLog.deleteExpiredLogs;
+globalThis.deleteExpiredLogs = redoLog.deleteExpiredLogs.bind(undefined, (): Promise<void> => Promise.resolve());
 globalThis.countLoggedFlushes = async (): Promise<number> =>
   (await openDB(`${STORAGE_NAME}-redo-log`)).count("flushes");
 

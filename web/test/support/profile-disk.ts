@@ -38,6 +38,11 @@ export class ProfileDisk {
     rmSync(this.getPath("filler"));
   }
 
+  /** Has the effect of the kernel's writeback. */
+  syncFiles(): void {
+    execFileSync("sync", ["-f", this.getPath(".")]);
+  }
+
   /** Discards all that the kernel has not written to the disk, and kills the browser. */
   async cutPower(): Promise<void> {
     execFileSync("perl", ["-e", SHUTDOWN_SCRIPT, this.getPath(".")]);
