@@ -35,6 +35,9 @@ func AbbreviateRelayID(id string) string {
 // GetEndedAtMs returns the end of the freeze, on the clock of its start, or 0 if f is nil.
 func (f *Freeze) GetEndedAtMs() int64 { return f.GetStartedAtMs() + int64(f.GetDurationMs()) }
 
+// GetWallStartMs returns the start of a record or an estimate as Unix time, or 0 if f is nil.
+func (f *Freeze) GetWallStartMs() int64 { return f.GetStartedAtMs() + f.GetClockOffsetMs() }
+
 // GetUsualEnd returns what ends a freeze of s if neither the route nor an instance changes.
 func (s FreezeSource) GetUsualEnd() FreezeEnd {
 	switch s {

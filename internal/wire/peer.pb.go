@@ -153,6 +153,8 @@ type Heartbeat struct {
 	SpeakerStalled bool `protobuf:"varint,11,opt,name=speaker_stalled,json=speakerStalled,proto3" json:"speakerStalled,omitempty"`
 	// From the field peer: the local interface of its best route, for freeze reports.
 	Uplink string `protobuf:"bytes,15,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	// What a node has passed on from another device of the receiver's user.
+	DeviceChoices *DeviceChoices `protobuf:"bytes,30,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
 }
 
 func (x *Heartbeat) Reset() {
@@ -287,6 +289,58 @@ func (x *Heartbeat) GetUplink() string {
 	return ""
 }
 
+func (x *Heartbeat) GetDeviceChoices() *DeviceChoices {
+	if x != nil {
+		return x.DeviceChoices
+	}
+	return nil
+}
+
+// The mute, pause and leave of a user on a device that the registry has not registered yet.
+type DeviceChoices struct {
+	unknownFields []byte
+	Role          Role   `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
+	InstanceId    uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
+	// Each has only setting, value and chosen_at_ms.
+	Actions []*Action `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	// On the clock of chosen_at_ms. Each hop adds the time for which it has held the message.
+	SentAtMs int64 `protobuf:"varint,4,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
+}
+
+func (x *DeviceChoices) Reset() {
+	*x = DeviceChoices{}
+}
+
+func (*DeviceChoices) ProtoMessage() {}
+
+func (x *DeviceChoices) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_NO_ROLE
+}
+
+func (x *DeviceChoices) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *DeviceChoices) GetActions() []*Action {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *DeviceChoices) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
 // An intent whose lists have only the transfers with IDs from first_transfer to last_transfer, inclusive.
 type IntentPart struct {
 	unknownFields []byte
@@ -411,6 +465,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.PictureAgeMs = protobuf_go_lite.ClonePtr(m.PictureAgeMs)
 	r.UnreportedFreeze = protobuf_go_lite.CloneVTValue(m.UnreportedFreeze)
 	r.RelayedFreeze = protobuf_go_lite.CloneVTValue(m.RelayedFreeze)
+	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -418,6 +473,25 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 }
 
 func (m *Heartbeat) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *DeviceChoices) CloneVT() *DeviceChoices {
+	if m == nil {
+		return (*DeviceChoices)(nil)
+	}
+	r := new(DeviceChoices)
+	r.Role = m.Role
+	r.InstanceId = m.InstanceId
+	r.SentAtMs = m.SentAtMs
+	r.Actions = protobuf_go_lite.CloneVTSlice(m.Actions)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *DeviceChoices) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -575,11 +649,42 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if !protobuf_go_lite.IsEqualVT(this.RelayedFreeze, that.RelayedFreeze) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Heartbeat) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Heartbeat)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DeviceChoices) EqualVT(that *DeviceChoices) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Role != that.Role {
+		return false
+	}
+	if this.InstanceId != that.InstanceId {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Actions, that.Actions, func() *Action { return &Action{} }) {
+		return false
+	}
+	if this.SentAtMs != that.SentAtMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DeviceChoices) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*DeviceChoices)
 	if !ok {
 		return false
 	}
@@ -785,6 +890,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.DeviceChoices != nil {
+		size, err := m.DeviceChoices.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.RelayedFreeze != nil {
 		size, err := m.RelayedFreeze.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -909,6 +1026,65 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.FreshPath != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreshPath))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DeviceChoices) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DeviceChoices) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeviceChoices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SentAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Actions) > 0 {
+		for iNdEx := len(m.Actions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Actions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.InstanceId != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.InstanceId))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Role != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Role))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1086,6 +1262,27 @@ func (m *Heartbeat) SizeVT() (n int) {
 		l = m.RelayedFreeze.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	if m.DeviceChoices != nil {
+		l = m.DeviceChoices.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DeviceChoices) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Role)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.InstanceId)
+	for _, e := range m.Actions {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1521,6 +1718,107 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceChoices", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.DeviceChoices == nil {
+				m.DeviceChoices = &DeviceChoices{}
+			}
+			if err := m.DeviceChoices.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DeviceChoices) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DeviceChoices: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DeviceChoices: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Role", wireType)
+			}
+			m.Role = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Role = Role(_v)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InstanceId = uint64(_v64)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Actions", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Actions = append(m.Actions, &Action{})
+			if err := m.Actions[len(m.Actions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtMs", wireType)
+			}
+			m.SentAtMs = 0
+			m.SentAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

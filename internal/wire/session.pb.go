@@ -1324,7 +1324,7 @@ func (x *Update) GetLostCancellations() []uint64 {
 // A gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
 type Freeze struct {
 	unknownFields []byte
-	// In a request, on the expert's monotonic clock. In the registry, Unix time.
+	// In a request, on the expert's monotonic clock. In the registry, on the nodes' shared clock.
 	StartedAtMs int64        `protobuf:"varint,1,opt,name=started_at_ms,json=startedAtMs,proto3" json:"startedAtMs,omitempty"`
 	DurationMs  uint32       `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"durationMs,omitempty"`
 	Cause       Reason       `protobuf:"varint,3,opt,name=cause,proto3" json:"cause,omitempty"`
@@ -1352,6 +1352,8 @@ type Freeze struct {
 	// Only in the leader's estimate, if a peer has dated the picture before the freeze or its absence: the longest
 	// time for which later pictures may have followed that one.
 	StartErrorMs *uint32 `protobuf:"varint,15,opt,name=start_error_ms,json=startErrorMs,proto3,oneof" json:"startErrorMs,omitempty"`
+	// Only in a record or an estimate: the wall clock's lead over the shared clock, by which started_at_ms is dated.
+	ClockOffsetMs int64 `protobuf:"zigzag64,16,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clockOffsetMs,omitempty"`
 }
 
 func (x *Freeze) Reset() {
@@ -1461,6 +1463,13 @@ func (x *Freeze) GetAbsenceMs() uint32 {
 func (x *Freeze) GetStartErrorMs() uint32 {
 	if x != nil && x.StartErrorMs != nil {
 		return *x.StartErrorMs
+	}
+	return 0
+}
+
+func (x *Freeze) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
 	}
 	return 0
 }
@@ -1747,6 +1756,7 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.SpansRestart = m.SpansRestart
 	r.IsStartUnknown = m.IsStartUnknown
 	r.IsApproximate = m.IsApproximate
+	r.ClockOffsetMs = m.ClockOffsetMs
 	r.RouteBefore = protobuf_go_lite.CloneVTValue(m.RouteBefore)
 	r.RouteAfter = protobuf_go_lite.CloneVTValue(m.RouteAfter)
 	r.AbsenceMs = protobuf_go_lite.ClonePtr(m.AbsenceMs)
@@ -2205,6 +2215,9 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.StartErrorMs, that.StartErrorMs) {
+		return false
+	}
+	if this.ClockOffsetMs != that.ClockOffsetMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3022,6 +3035,13 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ClockOffsetMs != 0 {
+		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.ClockOffsetMs)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.StartErrorMs != nil {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.StartErrorMs))
 		i--
@@ -3388,6 +3408,7 @@ func (m *Freeze) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsApproximate)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.AbsenceMs)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.StartErrorMs)
+	n += protobuf_go_lite.SizeZigzagNonZero(2, m.ClockOffsetMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4818,6 +4839,18 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.StartErrorMs = &v
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetMs", wireType)
+			}
+			var v int64
+			var _v64 int64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeSint64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = int64(_v64)
+			m.ClockOffsetMs = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

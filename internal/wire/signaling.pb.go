@@ -279,8 +279,13 @@ type ServerMessage struct {
 	Tunnel *TunnelFrame `protobuf:"bytes,8,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	// Set when the other peer has closed its socket itself, as when its tab or process ends, and when it has returned.
 	IsPeerClosed *bool `protobuf:"varint,14,opt,name=is_peer_closed,json=isPeerClosed,proto3,oneof" json:"isPeerClosed,omitempty"`
-	// With a pong: the cluster's Unix time, by which the peer dates pictures and freezes.
+	// With a pong: the cluster's Unix time.
 	PongTimeMs int64 `protobuf:"varint,13,opt,name=pong_time_ms,json=pongTimeMs,proto3" json:"pongTimeMs,omitempty"`
+	// With a pong: the lead of pong_time_ms over the nodes' shared clock, which never steps and by which the peer
+	// dates pictures and freezes. It is absent until the node has compared that clock with another's.
+	PongClockOffsetMs *int64 `protobuf:"zigzag64,30,opt,name=pong_clock_offset_ms,json=pongClockOffsetMs,proto3,oneof" json:"pongClockOffsetMs,omitempty"`
+	// From a device of either role that no registry answers.
+	DeviceChoices *DeviceChoices `protobuf:"bytes,31,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
 	// With a pong: the socket's clock, which is the monotonic time since the node accepted the socket, plus 1.
 	SocketClockMs int64 `protobuf:"varint,9,opt,name=socket_clock_ms,json=socketClockMs,proto3" json:"socketClockMs,omitempty"`
 	// Set if update lacks transfer records, which later messages have. The next update without it completes the list.
@@ -361,6 +366,20 @@ func (x *ServerMessage) GetPongTimeMs() int64 {
 		return x.PongTimeMs
 	}
 	return 0
+}
+
+func (x *ServerMessage) GetPongClockOffsetMs() int64 {
+	if x != nil && x.PongClockOffsetMs != nil {
+		return *x.PongClockOffsetMs
+	}
+	return 0
+}
+
+func (x *ServerMessage) GetDeviceChoices() *DeviceChoices {
+	if x != nil {
+		return x.DeviceChoices
+	}
+	return nil
 }
 
 func (x *ServerMessage) GetSocketClockMs() int64 {
@@ -1285,7 +1304,8 @@ func (x *ConfirmTransfers) GetCancelled() []uint64 {
 	return nil
 }
 
-// From the expert. It changes nothing that peers see, and also applies after the session's end.
+// From the expert or, in registry format 4, from the field peer on behalf of an expert without signaling.
+// It changes nothing that peers see, and also applies after the session's end.
 type RecordFreezes struct {
 	unknownFields []byte
 	// At most MaxFreezeCount, oldest first. Those with a sequence that the store has reported are skipped.
@@ -1386,6 +1406,10 @@ type Report struct {
 	Picture *PictureReport `protobuf:"bytes,12,opt,name=picture,proto3" json:"picture,omitempty"`
 	// The cluster's Unix time of the expert's newest picture that the sender knows of; 0 if it knows of none.
 	PictureShownAtMs int64 `protobuf:"varint,13,opt,name=picture_shown_at_ms,json=pictureShownAtMs,proto3" json:"pictureShownAtMs,omitempty"`
+	// From a field peer that has left: the picture moved until then, or the expert has confirmed the leave.
+	HasLeftWithoutFreeze bool `protobuf:"varint,30,opt,name=has_left_without_freeze,json=hasLeftWithoutFreeze,proto3" json:"hasLeftWithoutFreeze,omitempty"`
+	// From an instance that is not registered.
+	DeviceChoices *DeviceChoices `protobuf:"bytes,31,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
 }
 
 func (x *Report) Reset() {
@@ -1427,6 +1451,20 @@ func (x *Report) GetPictureShownAtMs() int64 {
 		return x.PictureShownAtMs
 	}
 	return 0
+}
+
+func (x *Report) GetHasLeftWithoutFreeze() bool {
+	if x != nil {
+		return x.HasLeftWithoutFreeze
+	}
+	return false
+}
+
+func (x *Report) GetDeviceChoices() *DeviceChoices {
+	if x != nil {
+		return x.DeviceChoices
+	}
+	return nil
 }
 
 // Lets the shard leader show a freeze in progress, and record it if the expert cannot.
@@ -1630,6 +1668,8 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 	r.TunnelKey = protobuf_go_lite.CloneVTValue(m.TunnelKey)
 	r.Tunnel = protobuf_go_lite.CloneVTValue(m.Tunnel)
 	r.IsPeerClosed = protobuf_go_lite.ClonePtr(m.IsPeerClosed)
+	r.PongClockOffsetMs = protobuf_go_lite.ClonePtr(m.PongClockOffsetMs)
+	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
 	r.Page = protobuf_go_lite.CloneVTValue(m.Page)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2178,7 +2218,9 @@ func (m *Report) CloneVT() *Report {
 	r.Status = m.Status
 	r.Reason = m.Reason
 	r.PictureShownAtMs = m.PictureShownAtMs
+	r.HasLeftWithoutFreeze = m.HasLeftWithoutFreeze
 	r.Picture = protobuf_go_lite.CloneVTValue(m.Picture)
+	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2346,6 +2388,12 @@ func (this *ServerMessage) EqualVT(that *ServerMessage) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.IsPeerClosed, that.IsPeerClosed) {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.PongClockOffsetMs, that.PongClockOffsetMs) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3125,6 +3173,12 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.PictureShownAtMs != that.PictureShownAtMs {
 		return false
 	}
+	if this.HasLeftWithoutFreeze != that.HasLeftWithoutFreeze {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3389,6 +3443,25 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.DeviceChoices != nil {
+		size, err := m.DeviceChoices.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.PongClockOffsetMs != nil {
+		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, *m.PongClockOffsetMs)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsPeerClosed != nil {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.IsPeerClosed)
@@ -4835,6 +4908,25 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.DeviceChoices != nil {
+		size, err := m.DeviceChoices.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.HasLeftWithoutFreeze {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasLeftWithoutFreeze)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.PictureShownAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PictureShownAtMs))
 		i--
@@ -5137,6 +5229,11 @@ func (m *ServerMessage) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PongTimeMs)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.IsPeerClosed)
+	n += protobuf_go_lite.SizeZigzagPtr(2, m.PongClockOffsetMs)
+	if m.DeviceChoices != nil {
+		l = m.DeviceChoices.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5607,6 +5704,11 @@ func (m *Report) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PictureShownAtMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasLeftWithoutFreeze)
+	if m.DeviceChoices != nil {
+		l = m.DeviceChoices.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6068,6 +6170,33 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v)
 			m.IsPeerClosed = &b
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PongClockOffsetMs", wireType)
+			}
+			var v int64
+			var _v64 int64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeSint64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = int64(_v64)
+			m.PongClockOffsetMs = &v
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceChoices", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.DeviceChoices == nil {
+				m.DeviceChoices = &DeviceChoices{}
+			}
+			if err := m.DeviceChoices.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8027,6 +8156,31 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLeftWithoutFreeze", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasLeftWithoutFreeze = bool(v)
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceChoices", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.DeviceChoices == nil {
+				m.DeviceChoices = &DeviceChoices{}
+			}
+			if err := m.DeviceChoices.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

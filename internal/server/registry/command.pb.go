@@ -58,6 +58,8 @@ type Command struct {
 	SetClosure *SetClosure `protobuf:"bytes,45,opt,name=set_closure,json=setClosure,proto3" json:"setClosure,omitempty"`
 	// From format 4, with a command that may record a freeze: the session's age by the leader's monotonic clock.
 	SessionAgeMs int64 `protobuf:"varint,46,opt,name=session_age_ms,json=sessionAgeMs,proto3" json:"sessionAgeMs,omitempty"`
+	// From format 4: the lead of time_ms over the nodes' shared clock, which dates freezes.
+	ClockOffsetMs int64 `protobuf:"zigzag64,60,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clockOffsetMs,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -223,6 +225,13 @@ func (x *Command) GetSetClosure() *SetClosure {
 func (x *Command) GetSessionAgeMs() int64 {
 	if x != nil {
 		return x.SessionAgeMs
+	}
+	return 0
+}
+
+func (x *Command) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
 	}
 	return 0
 }
@@ -581,6 +590,7 @@ func (m *Command) CloneVT() *Command {
 	r.End = m.End
 	r.MarkRollback = m.MarkRollback
 	r.SessionAgeMs = m.SessionAgeMs
+	r.ClockOffsetMs = m.ClockOffsetMs
 	r.ExpertAgeMs = protobuf_go_lite.ClonePtr(m.ExpertAgeMs)
 	r.Register = protobuf_go_lite.CloneVTValue(m.Register)
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
@@ -797,6 +807,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.FreezeEstimate, that.FreezeEstimate) {
+		return false
+	}
+	if this.ClockOffsetMs != that.ClockOffsetMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1029,6 +1042,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ClockOffsetMs != 0 {
+		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.ClockOffsetMs)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.FreezeEstimate != nil {
 		size, err := m.FreezeEstimate.MarshalToSizedBufferVT(dAtA[:i])
@@ -1633,6 +1653,7 @@ func (m *Command) SizeVT() (n int) {
 		l = m.FreezeEstimate.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeZigzagNonZero(2, m.ClockOffsetMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2044,6 +2065,18 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetMs", wireType)
+			}
+			var v int64
+			var _v64 int64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeSint64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = int64(_v64)
+			m.ClockOffsetMs = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

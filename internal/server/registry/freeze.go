@@ -50,7 +50,8 @@ func validateFreezes(report *wire.RecordFreezes) error {
 }
 
 func checkFreezes(role wire.Role, report *wire.RecordFreezes, version format) Result {
-	if role != wire.Role_EXPERT {
+	isMeasured := func(freeze *wire.Freeze) bool { return !freeze.GetEstimated() }
+	if role != wire.Role_EXPERT && (version < format4 || slices.ContainsFunc(report.Freezes, isMeasured)) {
 		return rejectAsInvalid(errors.New("only the expert reports freezes"))
 	}
 	if version < format3 && slices.ContainsFunc(report.Freezes, (*wire.Freeze).GetEstimated) {
@@ -119,16 +120,29 @@ func (m *mutation) loadFreezeLog() *FreezeLog {
 	return m.session.Freezes
 }
 
-func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
+// getSharedTimeMs returns the command's time on the clock that dates freezes.
+func (m *mutation) getSharedTimeMs() int64 { return m.timeMs - m.clockOffsetMs }
+
+// getSharedCreationMs returns the session's creation on that clock.
+func (s *Session) getSharedCreationMs() int64 {
+	return s.CreatedAtMs - s.Freezes.GetCreatedClockOffsetMs()
+}
+
+func (m *mutation) recordReportedFreezes(role wire.Role, report *wire.RecordFreezes) {
 	m.loadFreezeLog()
-	expert := m.session.Expert
+	reporter := m.session.getParticipant(role)
 	for _, freeze := range report.Freezes {
-		if freeze.Sequence <= expert.LastFreezeSequence {
+		if freeze.Sequence <= reporter.LastFreezeSequence {
 			continue
 		}
-		expert.LastFreezeSequence, freeze.Sequence = freeze.Sequence, 0
-		freeze.StartedAtMs += m.timeMs - report.PeerClockMs
+		reporter.LastFreezeSequence, freeze.Sequence = freeze.Sequence, 0
+		freeze.StartedAtMs += m.getSharedTimeMs() - report.PeerClockMs
 		switch {
+		case role == wire.Role_FIELD:
+			// The field peer repeats freezes that have ended, so they say nothing about the open one.
+			if m.session.excludeHistory(freeze) {
+				m.recordPossiblePart(freeze)
+			}
 		case m.format >= format4:
 			m.recordReportedFreeze(freeze)
 		case m.format == format3:
@@ -142,9 +156,10 @@ func (m *mutation) recordReportedFreezes(report *wire.RecordFreezes) {
 func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
 	log := m.session.Freezes
 	freeze.StartErrorMs = nil
-	if m.session.HasEnded() && freeze.Unfinished && freeze.GetEndedAtMs() > m.session.EndedAtMs {
+	endedAtMs := m.session.EndedAtMs - log.EndedClockOffsetMs
+	if m.session.HasEnded() && freeze.Unfinished && freeze.GetEndedAtMs() > endedAtMs {
 		// The expert has waited until it learned of the end.
-		if freeze.DurationMs = clampDuration(m.session.EndedAtMs - freeze.StartedAtMs); !m.session.isRecordable(freeze) {
+		if freeze.DurationMs = clampDuration(endedAtMs - freeze.StartedAtMs); !m.session.isRecordable(freeze) {
 			return
 		}
 	}
@@ -287,7 +302,8 @@ func (m *mutation) recordStart(freeze *wire.Freeze) {
 // recordAbsence lists the part of absence that follows all earlier records.
 func (m *mutation) recordAbsence(absence *wire.Freeze) {
 	log := m.session.Freezes
-	excludeBefore(absence, max(m.session.CreatedAtMs, log.Latest.GetEndedAtMs()))
+	absence.ClockOffsetMs = m.clockOffsetMs
+	excludeBefore(absence, max(m.session.getSharedCreationMs(), log.Latest.GetEndedAtMs()))
 	if count := len(log.Absences); count > 0 {
 		excludeBefore(absence, log.Absences[count-1].GetEndedAtMs())
 	}
@@ -299,19 +315,35 @@ func (m *mutation) recordAbsence(absence *wire.Freeze) {
 // recordPossiblePart records as much of freeze as the session's age allows, unless the wall clock has been set back.
 func (m *mutation) recordPossiblePart(freeze *wire.Freeze) {
 	if freeze.IsStartUnknown = false; m.format >= format4 {
-		freeze.AbsenceMs, freeze.StartErrorMs = nil, nil
+		freeze.AbsenceMs, freeze.StartErrorMs, freeze.ClockOffsetMs = nil, nil, m.clockOffsetMs
 	}
-	if ageMs := m.timeMs - m.session.CreatedAtMs; ageMs >= 0 {
+	if ageMs := m.getSharedTimeMs() - m.session.getSharedCreationMs(); ageMs >= 0 {
 		if m.format >= format4 {
 			// A smaller step back shortens that age. The leader's clock covers its own term, and the shard clock earlier ones.
 			ageMs = max(ageMs, m.sessionAgeMs, int64(m.clockMs-m.session.CreatedClockMs))
 		}
 		maxDurationMs := ageMs + freezeDatingToleranceMs - int64(m.loadFreezeLog().TotalMs)
-		excludeBefore(freeze, max(m.timeMs-ageMs-freezeDatingToleranceMs, freeze.GetEndedAtMs()-maxDurationMs))
+		excludeBefore(freeze, max(m.getSharedTimeMs()-ageMs-freezeDatingToleranceMs, freeze.GetEndedAtMs()-maxDurationMs))
 	}
 	if freeze.DurationMs > 0 {
 		m.recordFreeze(freeze)
 	}
+}
+
+// finishFreezes records the freeze or the absence that lasts until the session's end.
+func (m *mutation) finishFreezes() {
+	if m.clockOffsetMs != 0 {
+		m.loadFreezeLog().EndedClockOffsetMs = m.clockOffsetMs
+	}
+	// The estimate for an expert that has returned includes its absence.
+	left := m.session.Freezes.GetLastPicture()
+	if m.format >= format4 && m.freezeEstimate == nil && left.GetEndedBy() == wire.FreezeEnd_EXPERT_LEFT {
+		m.recordStart(&wire.Freeze{
+			StartedAtMs: m.getSharedTimeMs(), AbsenceMs: new(clampDuration(m.getSharedTimeMs() - left.StartedAtMs)),
+			StartErrorMs: left.StartErrorMs,
+		})
+	}
+	m.applyEstimate(m.freezeEstimate)
 }
 
 // applyEstimate stores or records the leader's estimate, which is nil if the session ends without a freeze.

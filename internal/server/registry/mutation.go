@@ -23,6 +23,8 @@ type mutation struct {
 	freezeEstimate *wire.Freeze
 	// sessionAgeMs is that of the command.
 	sessionAgeMs int64
+	// clockOffsetMs is that of the command, or 0 before format 4.
+	clockOffsetMs int64
 	// outbox is nil unless the command records events.
 	outbox *outbox
 }
@@ -32,6 +34,9 @@ func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
 		registry: r, session: session, grant: session.Grant, format: format(command.FormatVersion),
 		version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs, expertAgeMs: command.ExpertAgeMs,
 		freezeEstimate: command.FreezeEstimate, sessionAgeMs: command.SessionAgeMs,
+	}
+	if m.format >= format4 {
+		m.clockOffsetMs = command.ClockOffsetMs
 	}
 	if command.RecordEvents {
 		m.outbox = r.outbox
@@ -111,7 +116,7 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 	case *wire.Request_SetIntent:
 		m.setIntent(command.Role, operation.SetIntent)
 	case *wire.Request_RecordFreezes:
-		m.recordReportedFreezes(operation.RecordFreezes)
+		m.recordReportedFreezes(command.Role, operation.RecordFreezes)
 	case *wire.Request_ChangeTransfers:
 		return m.changeTransfers(command, operation.ChangeTransfers.GetChanges())
 	}
@@ -146,7 +151,7 @@ func (m *mutation) endSession(reason wire.Reason) {
 	m.session.EndReason, m.session.EndedAtMs, m.session.ActiveClockMs = reason, m.timeMs, m.clockMs
 	m.session.Degraded, m.session.Absent = false, false
 	if m.endOutage(wire.PathKind_NO_PATH_KIND); m.format >= format3 {
-		m.applyEstimate(m.freezeEstimate)
+		m.finishFreezes()
 	}
 	m.endOpenAttempt(wire.Outcome_CANCELLED)
 	m.dropPaths(func(*wire.Path) bool { return true })

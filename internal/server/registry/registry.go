@@ -182,7 +182,9 @@ func (r *Registry) executeCommand(command *Command) Result {
 			return tokenRevoked
 		}
 		if format(command.FormatVersion) >= format4 {
-			session.CreatedClockMs = r.clockMs
+			if session.CreatedClockMs = r.clockMs; command.ClockOffsetMs != 0 {
+				session.Freezes = &FreezeLog{CreatedClockOffsetMs: command.ClockOffsetMs}
+			}
 		}
 		r.addSession(session)
 	} else if command.Create {

@@ -499,6 +499,9 @@ type FreezeLog struct {
 	LastPicture *wire.Freeze `protobuf:"bytes,8,opt,name=last_picture,json=lastPicture,proto3" json:"lastPicture,omitempty"`
 	// The session had worked before the expert's current instance, which may not know that.
 	HasEarlierPicture bool `protobuf:"varint,9,opt,name=has_earlier_picture,json=hasEarlierPicture,proto3" json:"hasEarlierPicture,omitempty"`
+	// Command.clock_offset_ms at the session's creation, and at its end.
+	CreatedClockOffsetMs int64 `protobuf:"zigzag64,10,opt,name=created_clock_offset_ms,json=createdClockOffsetMs,proto3" json:"createdClockOffsetMs,omitempty"`
+	EndedClockOffsetMs   int64 `protobuf:"zigzag64,11,opt,name=ended_clock_offset_ms,json=endedClockOffsetMs,proto3" json:"endedClockOffsetMs,omitempty"`
 }
 
 func (x *FreezeLog) Reset() {
@@ -568,6 +571,20 @@ func (x *FreezeLog) GetHasEarlierPicture() bool {
 		return x.HasEarlierPicture
 	}
 	return false
+}
+
+func (x *FreezeLog) GetCreatedClockOffsetMs() int64 {
+	if x != nil {
+		return x.CreatedClockOffsetMs
+	}
+	return 0
+}
+
+func (x *FreezeLog) GetEndedClockOffsetMs() int64 {
+	if x != nil {
+		return x.EndedClockOffsetMs
+	}
+	return 0
 }
 
 // The numbers from first to last, inclusive.
@@ -1150,6 +1167,8 @@ func (m *FreezeLog) CloneVT() *FreezeLog {
 	r.TotalMs = m.TotalMs
 	r.LongestMs = m.LongestMs
 	r.HasEarlierPicture = m.HasEarlierPicture
+	r.CreatedClockOffsetMs = m.CreatedClockOffsetMs
+	r.EndedClockOffsetMs = m.EndedClockOffsetMs
 	r.History = protobuf_go_lite.CloneBytesSlice(m.History)
 	r.Latest = protobuf_go_lite.CloneVTValue(m.Latest)
 	r.Open = protobuf_go_lite.CloneVTValue(m.Open)
@@ -1552,6 +1571,12 @@ func (this *FreezeLog) EqualVT(that *FreezeLog) bool {
 		return false
 	}
 	if this.HasEarlierPicture != that.HasEarlierPicture {
+		return false
+	}
+	if this.CreatedClockOffsetMs != that.CreatedClockOffsetMs {
+		return false
+	}
+	if this.EndedClockOffsetMs != that.EndedClockOffsetMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2336,6 +2361,16 @@ func (m *FreezeLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.EndedClockOffsetMs != 0 {
+		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.EndedClockOffsetMs)
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.CreatedClockOffsetMs != 0 {
+		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.CreatedClockOffsetMs)
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.HasEarlierPicture {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasEarlierPicture)
 		i--
@@ -3061,6 +3096,8 @@ func (m *FreezeLog) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasEarlierPicture)
+	n += protobuf_go_lite.SizeZigzagNonZero(1, m.CreatedClockOffsetMs)
+	n += protobuf_go_lite.SizeZigzagNonZero(1, m.EndedClockOffsetMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4083,6 +4120,30 @@ func (m *FreezeLog) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HasEarlierPicture = bool(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedClockOffsetMs", wireType)
+			}
+			var v int64
+			var _v64 int64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeSint64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = int64(_v64)
+			m.CreatedClockOffsetMs = v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedClockOffsetMs", wireType)
+			}
+			var v int64
+			var _v64 int64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeSint64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = int64(_v64)
+			m.EndedClockOffsetMs = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

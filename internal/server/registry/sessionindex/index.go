@@ -39,7 +39,7 @@ type Row struct {
 // SetFreeze records the latest freeze, which may be nil. It follows the setting of LongestFreezeMs and FrozenMs.
 func (r *Row) SetFreeze(freeze *wire.Freeze, isGrowing bool) {
 	r.HasFreeze, r.IsFreezeGrowing = freeze != nil, isGrowing
-	r.FreezeStartMs, r.FreezeMs = max(freeze.GetStartedAtMs(), 0), 0
+	r.FreezeStartMs, r.FreezeMs = max(freeze.GetWallStartMs(), 0), 0
 	if !isGrowing {
 		r.FreezeMs = freeze.GetDurationMs()
 		r.LongestFreezeMs, r.FrozenMs = max(r.LongestFreezeMs, r.FreezeMs), max(r.FrozenMs, r.FreezeMs)
