@@ -834,6 +834,8 @@ type SocketError struct {
 	AreOutcomesFinal bool `protobuf:"varint,9,opt,name=are_outcomes_final,json=areOutcomesFinal,proto3" json:"areOutcomesFinal,omitempty"`
 	// If not empty, are_outcomes_final holds for every transfer but these.
 	UnconfirmedTransfers []uint64 `protobuf:"fixed64,40,rep,packed,name=unconfirmed_transfers,json=unconfirmedTransfers,proto3" json:"unconfirmedTransfers,omitempty"`
+	// Replaces those two for a session whose transfers a restored backup may lack: only these outcomes are final.
+	FinalTransfers []uint64 `protobuf:"fixed64,41,rep,packed,name=final_transfers,json=finalTransfers,proto3" json:"finalTransfers,omitempty"`
 	// With NODE_OVERLOADED: the cluster has capacity, so the peer may dial each other node once before retry_after_ms.
 	MayTryOtherNodes bool `protobuf:"varint,4,opt,name=may_try_other_nodes,json=mayTryOtherNodes,proto3" json:"mayTryOtherNodes,omitempty"`
 }
@@ -875,6 +877,13 @@ func (x *SocketError) GetAreOutcomesFinal() bool {
 func (x *SocketError) GetUnconfirmedTransfers() []uint64 {
 	if x != nil {
 		return x.UnconfirmedTransfers
+	}
+	return nil
+}
+
+func (x *SocketError) GetFinalTransfers() []uint64 {
+	if x != nil {
+		return x.FinalTransfers
 	}
 	return nil
 }
@@ -1912,6 +1921,7 @@ func (m *SocketError) CloneVT() *SocketError {
 	r.AreOutcomesFinal = m.AreOutcomesFinal
 	r.MayTryOtherNodes = m.MayTryOtherNodes
 	r.UnconfirmedTransfers = protobuf_go_lite.CloneSlice(m.UnconfirmedTransfers)
+	r.FinalTransfers = protobuf_go_lite.CloneSlice(m.FinalTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2742,6 +2752,9 @@ func (this *SocketError) EqualVT(that *SocketError) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.UnconfirmedTransfers, that.UnconfirmedTransfers) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.FinalTransfers, that.FinalTransfers) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4141,6 +4154,16 @@ func (m *SocketError) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.FinalTransfers) > 0 {
+		for iNdEx := len(m.FinalTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.FinalTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.FinalTransfers)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.UnconfirmedTransfers) > 0 {
 		for iNdEx := len(m.UnconfirmedTransfers) - 1; iNdEx >= 0; iNdEx-- {
 			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.UnconfirmedTransfers[iNdEx]))
@@ -5429,6 +5452,7 @@ func (m *SocketError) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.MayTryOtherNodes)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.AreOutcomesFinal)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.UnconfirmedTransfers)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.FinalTransfers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7094,6 +7118,40 @@ func (m *SocketError) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedTransfers", wireType)
+			}
+		case 41:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.FinalTransfers = append(m.FinalTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.FinalTransfers) == 0 {
+					m.FinalTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.FinalTransfers = append(m.FinalTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalTransfers", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -21,6 +21,15 @@ const (
 	maxTokenLeadSeconds = 300
 )
 
+// The last byte of a tombstone tells which outcomes of transfers are final.
+const (
+	allOutcomesFinal byte = iota
+	unlistedOutcomesFinal
+	// The next two follow a rollback, because the session may then lack transfers that were finalizing.
+	listedOutcomesFinal
+	noOutcomeFinal
+)
+
 var tokenRevoked = Result{
 	Code: wire.Result_INVALID, Error: wire.ErrorCode_TOKEN_EXPIRED,
 	Message: "the token belongs to an earlier session with this ID, which has ended",
@@ -43,26 +52,37 @@ func (r *Registry) deleteEndedSession(id string, sweep *Command) {
 			session.MaxTokenIssuedAt+1, session.MinTokenIssuedAt)
 		kept := r.tombstones[max(0, len(r.tombstones)-(maxTombstoneCount-1)*tombstoneSize):]
 		r.tombstones = binary.BigEndian.AppendUint64(append(kept, computeTombstoneKey(id)...), uint64(minIssuedAt))
-		var unconfirmedFlag byte
-		if ids := session.listPublishableTransfers(); ids != nil {
+		finality, ids := session.classifyOutcomes()
+		if len(ids) > 0 {
 			r.addUnconfirmedTransfers(&UnconfirmedTransfers{TombstoneKey: computeTombstoneKey(id), Ids: ids})
-			unconfirmedFlag = 1
 		}
-		r.tombstones = append(r.tombstones, unconfirmedFlag)
+		r.tombstones = append(r.tombstones, finality)
 	}
 	delete(r.transferIndexes, r.sessions[id])
 	delete(r.sessions, id)
 	r.packed.removeSession(id)
 }
 
-// listPublishableTransfers returns the unconfirmed transfers that no user has cancelled.
-func (s *Session) listPublishableTransfers() (ids []uint64) {
+// classifyOutcomes returns the last byte of the session's tombstone, and the transfers to list with it.
+func (s *Session) classifyOutcomes() (finality byte, ids []uint64) {
+	var publishable []uint64
+	final := slices.Clone(s.LostCancellations)
 	for _, transfer := range s.Transfers {
 		if transfer.UnconfirmedSince != 0 && transfer.State != wire.TransferState_TRANSFER_CANCELLED {
-			ids = append(ids, transfer.Id)
+			publishable = append(publishable, transfer.Id)
+		} else if transfer.State != wire.TransferState_TRANSFER_COMPLETED {
+			final = append(final, transfer.Id)
 		}
 	}
-	return ids
+	switch isRolledBack := s.precedesRollback(0); {
+	case isRolledBack && len(final) > 0:
+		return listedOutcomesFinal, final
+	case isRolledBack:
+		return noOutcomeFinal, nil
+	case len(publishable) > 0:
+		return unlistedOutcomesFinal, publishable
+	}
+	return allOutcomesFinal, nil
 }
 
 // addUnconfirmedTransfers evicts only whole lists, because a receiver deletes each file that its list omits.
@@ -76,8 +96,17 @@ func (r *Registry) addUnconfirmedTransfers(added *UnconfirmedTransfers) {
 
 // ListUnconfirmedTransfers returns the exceptions for which AreOutcomesFinal is false, or nil if they are unknown.
 func (r *Registry) ListUnconfirmedTransfers(sessionID string) []uint64 {
+	return r.findTombstoneList(sessionID, unlistedOutcomesFinal)
+}
+
+// ListFinalTransfers returns the cancelled and failed transfers of a session that was deleted after a rollback.
+func (r *Registry) ListFinalTransfers(sessionID string) []uint64 {
+	return r.findTombstoneList(sessionID, listedOutcomesFinal)
+}
+
+func (r *Registry) findTombstoneList(sessionID string, finality byte) []uint64 {
 	tombstone := r.findTombstone(sessionID)
-	if tombstone == nil || tombstone[tombstoneSize-1] == 0 {
+	if tombstone == nil || tombstone[tombstoneSize-1] != finality {
 		return nil
 	}
 	for _, list := range slices.Backward(r.unconfirmedTransfers) {
@@ -99,7 +128,7 @@ func (r *Registry) findMinTokenIssuedAt(sessionID string) int64 {
 // AreOutcomesFinal reports whether sessionID was last deleted without a transfer that its receiver could still complete.
 func (r *Registry) AreOutcomesFinal(sessionID string) bool {
 	tombstone := r.findTombstone(sessionID)
-	return tombstone != nil && tombstone[tombstoneSize-1] == 0
+	return tombstone != nil && tombstone[tombstoneSize-1] == allOutcomesFinal
 }
 
 // findTombstone returns the newest tombstone of sessionID, or nil.

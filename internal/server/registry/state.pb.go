@@ -78,9 +78,9 @@ type Snapshot struct {
 	IdleLoweredClockMs uint64 `protobuf:"varint,15,opt,name=idle_lowered_clock_ms,json=idleLoweredClockMs,proto3" json:"idleLoweredClockMs,omitempty"`
 	// From format 4, for the newest deleted sessions, oldest first: 8 bytes of the SHA-256 of
 	// the ID, the Session.min_token_issued_at of its successors in 8 big-endian bytes,
-	// and one byte that is 1 if a transfer was unconfirmed.
+	// and one byte that tells which outcomes are final; see deletion.go.
 	Tombstones []byte `protobuf:"bytes,16,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// For the newest of the tombstones whose last byte is 1, oldest first.
+	// For the newest of the tombstones whose last byte is 1 or 2, oldest first.
 	UnconfirmedTransfers []*UnconfirmedTransfers `protobuf:"bytes,40,rep,name=unconfirmed_transfers,json=unconfirmedTransfers,proto3" json:"unconfirmedTransfers,omitempty"`
 }
 
@@ -153,7 +153,7 @@ func (x *Snapshot) GetUnconfirmedTransfers() []*UnconfirmedTransfers {
 	return nil
 }
 
-// The transfers of a deleted session that their receivers may still publish.
+// The transfers of a deleted session that their receivers may still publish or, if its tombstone ends in 2, may not.
 type UnconfirmedTransfers struct {
 	unknownFields []byte
 	TombstoneKey  []byte   `protobuf:"bytes,1,opt,name=tombstone_key,json=tombstoneKey,proto3" json:"tombstoneKey,omitempty"`
