@@ -56,7 +56,7 @@ func (i *instance) drawDiskDelay() time.Duration {
 func (i *instance) StartOperation(operation transfer.Operation) {
 	i.loops.operations.countEvent(i)
 	i.scheduleTask(i.drawDiskDelay(), func() {
-		if operation.IsLast {
+		if operation.IsLast || operation.Kind == transfer.AwaitState {
 			_ = i.writeState() // As in package native, a failing disk does not hold back the operation.
 		}
 		result := i.executor.Execute(operation)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/signaling/leader"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -33,7 +34,7 @@ func backUpShard(t *testing.T, s *session) (restoreBackup func()) {
 	}
 }
 
-type restoredCancellation struct{ isOfferLost, isCancellationLost, restartsPeers, isReceiverFirst bool }
+type restoredCancellation struct{ isOfferLost, isCancellationLost, restartsPeers, isReceiverFirst, isSessionDeleted bool }
 
 // checkCancellationAfterRestore cancels a file that a receiver without signaling has verified.
 func checkCancellationAfterRestore(t *testing.T, test restoredCancellation) {
@@ -75,11 +76,18 @@ func checkCancellationAfterRestore(t *testing.T, test restoredCancellation) {
 	if !test.isCancellationLost {
 		cancelFile()
 	}
+	expectedState := wire.TransferState_TRANSFER_CANCELLED
+	if test.isSessionDeleted {
+		sim.RunFor(leader.DefaultRetention + 2*time.Minute)
+		require.Nil(t, sim.cluster.readSession(s.id))
+		// A tombstone does not tell a cancellation from a failure.
+		expectedState = wire.TransferState_TRANSFER_FAILED
+	}
 
 	reconnectReceiver()
 	sim.RunFor(time.Minute)
 	require.Nil(t, file.hashReceivedFile(), cancelledFileMessage)
-	require.Equal(t, wire.TransferState_TRANSFER_CANCELLED, s.expert.getNewestInstance().transfers[file.id].State)
+	require.Equal(t, expectedState, s.expert.getNewestInstance().transfers[file.id].State)
 }
 
 func TestMissedCancellationHoldsAfterARestore(t *testing.T) {
@@ -93,4 +101,46 @@ func TestMissedCancellationHoldsAfterARestore(t *testing.T) {
 func TestMissedCancellationHoldsAfterARestoreWhileTheSenderIsOffline(t *testing.T) {
 	knownissue.ExpectFailure(t, cancelledFileMessage)
 	checkCancellationAfterRestore(t, restoredCancellation{isCancellationLost: true, isReceiverFirst: true})
+}
+
+// checkVerifiedFileAfterRestore restores a backup that lacks a file whose receiver has crashed before it saw finalizing.
+func checkVerifiedFileAfterRestore(t *testing.T, maxDiskDelay, absence time.Duration) {
+	sim, s := startFileSession()
+	restoreBackup := backUpShard(t, s)
+	s.expert.maxDiskDelay = maxDiskDelay
+	s.field.getNewestInstance().sendFile(chunkSize)
+	file := s.files[0]
+	for deadline := sim.Now() + time.Minute; ; sim.RunFor(timerResolution / 2) {
+		require.Less(t, sim.Now(), deadline, "the transfer is not finalizing")
+		if records := sim.cluster.readSession(s.id).Transfers; len(records) > 0 && records[0].State == wire.TransferState_TRANSFER_FINALIZING {
+			break
+		}
+	}
+	require.Equal(t, wire.TransferState_TRANSFER_ACTIVE, s.expert.getNewestInstance().transfers[file.id].State)
+	s.expert.crashDevice(true)
+	sim.RunFor(time.Second)
+	restoreBackup()
+	sim.RunFor(absence)
+	require.Equal(t, absence > leader.DefaultRetention, sim.cluster.readSession(s.id) == nil)
+
+	s.expert.startInstance()
+	sim.RunFor(time.Minute)
+	require.NotNil(t, file.hashReceivedFile(), "the receiver deleted a saved file")
+	require.Equal(t, wire.TransferState_TRANSFER_COMPLETED, s.expert.getNewestInstance().transfers[file.id].State)
+}
+
+func TestSavedFileThatABackupLacksIsPublished(t *testing.T) {
+	for _, maxDiskDelay := range []time.Duration{0, 2 * time.Second} {
+		for _, absence := range []time.Duration{time.Minute, leader.DefaultRetention + 2*time.Minute} {
+			t.Run(fmt.Sprintf("disk delay %v, absence %v", maxDiskDelay, absence), func(t *testing.T) {
+				checkVerifiedFileAfterRestore(t, maxDiskDelay, absence)
+			})
+		}
+	}
+}
+
+func TestMissedCancellationHoldsAfterTheDeletionOfARestoredSession(t *testing.T) {
+	for _, isOfferLost := range []bool{false, true} {
+		checkCancellationAfterRestore(t, restoredCancellation{isCancellationLost: true, isOfferLost: isOfferLost, isSessionDeleted: true})
+	}
 }

@@ -78,6 +78,7 @@ func (e *Engine) HandleOperationResult(now time.Duration, result transfer.Result
 	if result.Kind == transfer.VerifyFile && result.Err == nil {
 		transfer.MarkVerified(e.state.PeerState, result.Transfer, e.config.Instance.StoreId)
 		e.state.markChanged()
+		e.saveState()
 	}
 	if result.IsLast && result.Err == nil && transfer.ReleaseOutcome(e.state.PeerState, result.Transfer) {
 		e.state.markChanged()

@@ -13,6 +13,8 @@ export interface FileCommands {
   reportTransfer(transfer: Transfer): void;
   /** Resolves when the application has received all earlier reports. */
   waitForTransferReports(): Promise<unknown>;
+  /** Settles with the write of the newest state. */
+  waitForState(): Promise<void>;
   /** Returns `data`, which a call to the store then moves instead of copying. */
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer>;
   /** Takes storage work whose end is an input of the engine. */

@@ -95,6 +95,10 @@ export class WorkerHost implements EngineHost {
     return Promise.allSettled([this.newestReport]);
   }
 
+  waitForState(): Promise<void> {
+    return this.stateWriter.waitUntilStored();
+  }
+
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer> {
     return transfer(data, [data.buffer]);
   }

@@ -19,6 +19,8 @@ func (p *peer) StartOperation(operation transfer.Operation) {
 	p.host.Call("trackOperation", startPromise(func() (any, error) {
 		if operation.IsLast {
 			_, _ = awaitPromise(p.host.Call("waitForTransferReports")) // It never rejects.
+		} else if operation.Kind == transfer.AwaitState {
+			_, _ = awaitPromise(p.host.Call("waitForState")) // Full storage must not hold back a file that is stored whole.
 		}
 		result := p.executor.Execute(operation)
 		engineMutex.Lock()

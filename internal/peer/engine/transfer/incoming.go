@@ -21,6 +21,9 @@ const (
 type incoming struct {
 	state
 	stage fileStage
+	// isMarkStored is true once the state that MarkVerified has changed is stored. Only that mark keeps the file
+	// if a restore loses the transfer, so the registry hears of the verification afterwards.
+	isMarkStored bool
 	// requested is true once the sender has asked for the transfer, which opens it beyond maxActiveCount.
 	requested bool
 	// inventoryDue is true if the sender needs an inventory once the file is open.
@@ -143,6 +146,8 @@ func (in *incoming) planOperation(schedule *schedule, mayOpen bool) {
 		}
 	case in.stage == stageOpen && in.coversFile(in.durable):
 		schedule.startOperation(&in.state, VerifyFile, nil)
+	case in.stage == stageVerified && !in.isMarkStored:
+		schedule.startOperation(&in.state, AwaitState, nil)
 	}
 }
 
@@ -161,6 +166,8 @@ func (in *incoming) handleSuccess(result Result) {
 		}
 	case VerifyFile:
 		in.stage = stageVerified
+	case AwaitState:
+		in.isMarkStored = true
 	case PublishFile:
 		in.stage, in.location = stagePublished, result.Location
 	}
@@ -176,6 +183,8 @@ func (in *incoming) buildChange() *wire.TransferChange {
 		return in.buildFailureChange()
 	case in.stage == stagePublished:
 		next = wire.TransferState_TRANSFER_COMPLETED
+	case in.stage == stageVerified && !in.isMarkStored:
+		return nil
 	case in.stage == stageVerified && in.isRunning():
 		next = wire.TransferState_TRANSFER_FINALIZING
 	case in.stage == stageOpen && in.coversFile(in.durable) && !in.diskFailing:

@@ -41,6 +41,8 @@ const (
 	CheckSource
 	// CloseFile closes an incoming file and deletes nothing.
 	CloseFile
+	// AwaitState does nothing. The driver runs it once it has stored the newest state, or has failed to.
+	AwaitState
 )
 
 // Chunk is one unit of hashing and saving.

@@ -34,8 +34,10 @@ func (m *Manager) AddLostCancellations(ids []uint64) {
 // mayHaveFinalized reports whether a transfer that was last seen active can have become finalizing since.
 func (m *Manager) mayHaveFinalized(id wire.TransferID) bool {
 	unconfirmed := m.deletion.GetUnconfirmedTransfers()
-	return m.verified[id] && !m.deletion.GetAreOutcomesFinal() &&
-		(len(unconfirmed) == 0 || slices.Contains(unconfirmed, uint64(id)))
+	if len(unconfirmed) > 0 {
+		return slices.Contains(unconfirmed, uint64(id))
+	}
+	return m.verified[id] && !m.deletion.GetAreOutcomesFinal() && !slices.Contains(m.deletion.GetFinalTransfers(), uint64(id))
 }
 
 // ListFinalRecords returns an outcome for each transfer of state that only a record can make known to a Manager.

@@ -62,6 +62,7 @@ func (e *Executor) Execute(operation transfer.Operation) transfer.Result {
 		result.Err = e.checkSource(operation.Transfer)
 	case transfer.OpenFile:
 		result.Durable, result.Err = e.openFile(operation)
+	case transfer.AwaitState:
 	case transfer.CloseFile:
 		e.files.closeHandle(operation.Transfer)
 	case transfer.RemoveFile:

@@ -101,6 +101,7 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 			s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{
 				Code: result.Error, Message: result.Message, AreOutcomesFinal: s.registry.AreOutcomesFinal(identity.SessionId),
 				UnconfirmedTransfers: s.registry.ListUnconfirmedTransfers(identity.SessionId),
+				FinalTransfers:       s.registry.ListFinalTransfers(identity.SessionId),
 			}}})
 		case result.Error != wire.ErrorCode_NO_ERROR:
 			s.sendError(socket, result.Error, result.Message)
