@@ -170,7 +170,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
 	engine.applyIntents()
 	for _, outgoing := range state.OutgoingFiles {
-		if err := engine.startOutgoing(outgoing); err != nil {
+		if err := engine.startOutgoing(outgoing, engine.plane.GetTransfers().ResumeFile); err != nil {
 			return nil, fmt.Errorf("%w: transfer %d: %w", ErrInvalidState, outgoing.Id, err)
 		}
 	}

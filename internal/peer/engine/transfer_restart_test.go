@@ -162,6 +162,21 @@ func TestFinishedTransferDoesNotCountTowardTheLimit(t *testing.T) {
 	require.ErrorIs(t, err, transfer.ErrTooManyTransfers)
 }
 
+func TestSenderRestartsWithAFullQueueAndAnUnreportedCompletion(t *testing.T) {
+	sender := startStoredInstance(t, t.TempDir())
+	sender.offerFile()
+	completed := sender.buildRecord(wire.Role_EXPERT, wire.TransferState_TRANSFER_COMPLETED)
+	sender.receiveRecords(completed)
+	for index := range uint64(wire.MaxUnfinishedTransferCount) {
+		require.NoError(t, sender.SendFile(sender.now, &wire.OutgoingFile{Id: fileID + 1 + index, File: newFileInfo()}))
+	}
+	sender.advanceBy(time.Millisecond)
+	require.NotContains(t, sender.listReportedStates(), wire.TransferState_TRANSFER_COMPLETED)
+	sender = sender.startSuccessor()
+	require.NotNil(t, sender.FindOutgoingFile(fileID))
+	require.NotNil(t, sender.FindOutgoingFile(fileID+wire.MaxUnfinishedTransferCount))
+}
+
 func TestRestartedReceiverVerifiesAndPublishesWhileTheSenderIsOffline(t *testing.T) {
 	receiver := startStoredInstance(t, t.TempDir())
 	receiver.storeAllChunks()

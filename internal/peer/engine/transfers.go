@@ -21,7 +21,7 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 	if outgoing.WholeSource {
 		outgoing.File.Replaces = e.state.findReplaced(outgoing)
 	}
-	if err := e.startOutgoing(outgoing); err != nil {
+	if err := e.startOutgoing(outgoing, e.plane.SendFile); err != nil {
 		return err
 	}
 	if e.state.addOutgoingFile(outgoing); e.outcomes.hasRecords {
@@ -30,8 +30,8 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 	return nil
 }
 
-func (e *Engine) startOutgoing(outgoing *wire.OutgoingFile) error {
-	err := e.plane.SendFile(wire.TransferID(outgoing.Id), outgoing.File)
+func (e *Engine) startOutgoing(outgoing *wire.OutgoingFile, addTransfer func(wire.TransferID, *wire.FileInfo) error) error {
+	err := addTransfer(wire.TransferID(outgoing.Id), outgoing.File)
 	if err == nil && outgoing.WholeSource {
 		e.plane.GetTransfers().RequireUnchangedSource(wire.TransferID(outgoing.Id))
 	}

@@ -88,6 +88,15 @@ func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 			wire.MaxUnfinishedOfferSize,
 		)
 	}
+	return m.ResumeFile(id, file)
+}
+
+// ResumeFile starts an outgoing transfer of an earlier instance. SendFile's limits
+// do not apply, because the state also holds transfers whose outcomes were not yet reported.
+func (m *Manager) ResumeFile(id wire.TransferID, file *wire.FileInfo) error {
+	if err := file.Validate(); err != nil || m.findState(id) != nil {
+		return err
+	}
 	m.Sender.addTransfer(m.buildState(id, file))
 	m.reportProgress(id)
 	return nil
