@@ -42,24 +42,31 @@ func (s *session) sendMissingChanges(socket socketAddress, forward *nodewire.For
 }
 
 // omitEarlierOutcomes removes the transfers that finished before the instance
-// of role registered, except those of listedIDs and the last that finished. The paths of failed or
-// cancelled transfers have their own earlierOutcomeSize, so that later files do not hide a failure.
+// of role registered, except those of listedIDs and the last that finished. Each sender's missing files, and the
+// paths of failed or cancelled transfers, have their own earlierOutcomeSize, so that later files do not hide a failure.
 func (s *session) omitEarlierOutcomes(transfers []*wire.Transfer, role wire.Role, listedIDs []uint64) []*wire.Transfer {
 	oldestFirst := slices.SortedStableFunc(slices.Values(transfers), func(a, b *wire.Transfer) int {
 		return cmp.Compare(a.Version, b.Version)
 	})
-	hasFailure := map[string]bool{}
+	hasFailure, isMissing := map[string]bool{}, findMissingFiles(transfers)
 	for _, transfer := range transfers {
 		if transfer.State.IsTerminal() && transfer.State != wire.TransferState_TRANSFER_COMPLETED {
 			hasFailure[transfer.File.GetPath()] = true
 		}
 	}
-	isOmitted, sizeByFailure := map[uint64]bool{}, map[bool]int{}
+	type outcomeClass struct {
+		hasFailure    bool
+		missingSender wire.Role
+	}
+	isOmitted, sizeByClass := map[uint64]bool{}, map[outcomeClass]int{}
 	for _, transfer := range slices.Backward(oldestFirst) {
 		if s.state.PrecedesInstance(transfer, role) {
-			failed := hasFailure[transfer.File.GetPath()]
-			sizeByFailure[failed] += transfer.SizeVT()
-			isOmitted[transfer.Id] = sizeByFailure[failed] > earlierOutcomeSize
+			class := outcomeClass{hasFailure: hasFailure[transfer.File.GetPath()]}
+			if isMissing[transfer.Id] {
+				class.missingSender = transfer.Sender
+			}
+			sizeByClass[class] += transfer.SizeVT()
+			isOmitted[transfer.Id] = sizeByClass[class] > earlierOutcomeSize
 		}
 	}
 	for _, id := range listedIDs {
@@ -67,6 +74,37 @@ func (s *session) omitEarlierOutcomes(transfers []*wire.Transfer, role wire.Role
 	}
 	includeSuccessors(transfers, isOmitted)
 	return slices.DeleteFunc(transfers, func(transfer *wire.Transfer) bool { return isOmitted[transfer.Id] })
+}
+
+// findMissingFiles marks each failed or cancelled transfer that none replaces, and whose content none has delivered.
+func findMissingFiles(transfers []*wire.Transfer) map[uint64]bool {
+	type content struct {
+		sender       wire.Role
+		path, digest string
+	}
+	getContent := func(transfer *wire.Transfer) content {
+		return content{transfer.Sender, transfer.File.GetPath(), string(transfer.File.GetDigest())}
+	}
+	isMissing, failedByContent := map[uint64]bool{}, map[content][]uint64{}
+	for _, transfer := range transfers {
+		if transfer.State.IsTerminal() && transfer.State != wire.TransferState_TRANSFER_COMPLETED {
+			isMissing[transfer.Id] = true
+			failedByContent[getContent(transfer)] = append(failedByContent[getContent(transfer)], transfer.Id)
+		}
+	}
+	if len(isMissing) == 0 {
+		return nil
+	}
+	for _, transfer := range transfers {
+		delete(isMissing, transfer.File.GetReplaces())
+		if transfer.State == wire.TransferState_TRANSFER_COMPLETED {
+			for _, id := range failedByContent[getContent(transfer)] {
+				delete(isMissing, id)
+			}
+			delete(failedByContent, getContent(transfer))
+		}
+	}
+	return isMissing
 }
 
 // includeSuccessors keeps the replacement or the completed repetition of each reported failure,
