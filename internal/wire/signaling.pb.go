@@ -836,6 +836,9 @@ type SocketError struct {
 	UnconfirmedTransfers []uint64 `protobuf:"fixed64,40,rep,packed,name=unconfirmed_transfers,json=unconfirmedTransfers,proto3" json:"unconfirmedTransfers,omitempty"`
 	// Replaces those two for a session whose transfers a restored backup may lack: only these outcomes are final.
 	FinalTransfers []uint64 `protobuf:"fixed64,41,rep,packed,name=final_transfers,json=finalTransfers,proto3" json:"finalTransfers,omitempty"`
+	// With NODE_OVERLOADED, for a peer with Hello.dates_start: the node reaches no registry. It keeps the socket open
+	// for ServerMessage.device_choices, and the peer closes it once a node has accepted another.
+	KeepsSocket bool `protobuf:"varint,50,opt,name=keeps_socket,json=keepsSocket,proto3" json:"keepsSocket,omitempty"`
 	// With NODE_OVERLOADED: the cluster has capacity, so the peer may dial each other node once before retry_after_ms.
 	MayTryOtherNodes bool `protobuf:"varint,4,opt,name=may_try_other_nodes,json=mayTryOtherNodes,proto3" json:"mayTryOtherNodes,omitempty"`
 }
@@ -886,6 +889,13 @@ func (x *SocketError) GetFinalTransfers() []uint64 {
 		return x.FinalTransfers
 	}
 	return nil
+}
+
+func (x *SocketError) GetKeepsSocket() bool {
+	if x != nil {
+		return x.KeepsSocket
+	}
+	return false
 }
 
 func (x *SocketError) GetMayTryOtherNodes() bool {
@@ -1919,6 +1929,7 @@ func (m *SocketError) CloneVT() *SocketError {
 	r.Message = m.Message
 	r.RetryAfterMs = m.RetryAfterMs
 	r.AreOutcomesFinal = m.AreOutcomesFinal
+	r.KeepsSocket = m.KeepsSocket
 	r.MayTryOtherNodes = m.MayTryOtherNodes
 	r.UnconfirmedTransfers = protobuf_go_lite.CloneSlice(m.UnconfirmedTransfers)
 	r.FinalTransfers = protobuf_go_lite.CloneSlice(m.FinalTransfers)
@@ -2755,6 +2766,9 @@ func (this *SocketError) EqualVT(that *SocketError) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.FinalTransfers, that.FinalTransfers) {
+		return false
+	}
+	if this.KeepsSocket != that.KeepsSocket {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4154,6 +4168,13 @@ func (m *SocketError) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.KeepsSocket {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.KeepsSocket)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.FinalTransfers) > 0 {
 		for iNdEx := len(m.FinalTransfers) - 1; iNdEx >= 0; iNdEx-- {
 			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.FinalTransfers[iNdEx]))
@@ -5453,6 +5474,7 @@ func (m *SocketError) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.AreOutcomesFinal)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.UnconfirmedTransfers)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.FinalTransfers)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.KeepsSocket)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7153,6 +7175,16 @@ func (m *SocketError) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinalTransfers", wireType)
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsSocket", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.KeepsSocket = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
