@@ -102,10 +102,11 @@ func (p *Player) PlayPacket(now time.Duration, packet Packet) (heardAt time.Dura
 		return max(now, p.endsAt), false
 	}
 	pause := packet.CapturedAt - p.previous.CapturedAt - p.Format.PacketDuration
-	if packet.Index == 0 {
+	// After a gap, the packets may belong to another word.
+	if packet.Index == 0 || pause >= p.Format.PacketDuration/2 {
 		p.intactCount = 0
 	}
-	if packet.Index == 0 || packet.Index == p.intactCount && pause < p.Format.PacketDuration/2 {
+	if packet.Index == p.intactCount {
 		p.intactCount++
 	}
 	heardAt = max(now, p.endsAt+min(max(pause, 0), minPause))
