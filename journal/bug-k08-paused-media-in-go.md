@@ -35,7 +35,25 @@ already learns it from its stolen lock.
 
 **Test.** `TestInstanceWithoutSignalingStopsWhenAnotherOpensItsStore` in `client`.
 
-**Open.** A second *device* shares no store with the first, and has no path until the registry admits it. With every node down, no message leads from it to
-the first device or to the expert. The first device's inputs then equal those of a call in which no second device exists, and that call must keep its picture.
-With nodes but no majority, a gateway could pass on the choice, but could not tell which device is the newer; that was not built.
-`TestPauseOnAnotherDeviceStopsTheFirstWithoutARegistry` is expected to fail.
+## A second device without a majority
+
+**How it showed.** The user opened the call on a second device and paused and muted there. The first kept sending until the registry had a majority. An independent model checker
+rejected the argument that nothing could be done while nodes are reachable.
+
+**Cause.** Only the registration of the second device stopped the first.
+
+**Fix.** Gateways pass the second device's choices to every socket of the session, and the other peer passes them on in heartbeats. Nobody needs to know which device is the newer:
+the first applies a choice that is younger than its own start and its user's last action, as an ordinary action that it shows, stores and announces. It clears only what it has set that way.
+It does not commit those choices while the second device repeats them, because its commit would count as later than that device's resume.
+
+**Failed attempt.** The first version took up to 20 s with two of three nodes down, because a shed peer in a call dials only every 8 s and had no socket meanwhile.
+Faster dials would have multiplied the remaining node's handshakes. The shed socket now stays open until the peer has another.
+
+**Cost.** Two messages a second to each node for each such device, and a second socket for one round trip. Without a leader, a token of an ended session with the same ID cannot be told from a current one, so it
+can mute and pause the call. A first device of the earlier release ignores the choices.
+
+**Tests.** Those of `other_device_test.go` in `internal/harness/simulation`.
+
+**Open.** A second device shares no store with the first, and has neither the keys nor the addresses of the call's paths. If it reaches no node, or no node reaches either peer, no message leads from it to
+the first device or to the other peer. The first device's inputs then equal those of a call in which no second device exists, and that call must keep its picture.
+`TestPauseOnAnotherDeviceStopsTheFirstWhileEveryNodeIsDown` is expected to fail.

@@ -36,15 +36,55 @@ last picture. A first attempt to remove marks trusted every start that the leade
 confirmation came from the same late heartbeat. Only a start that the expert announced itself now removes the mark, as in seed 829.
 
 Seed 206 was the test's error: the picture returned 0.3 s before the run ended, and the report follows after 0.5 s. Such a run now lasts 5 s longer.
-`TestFreezeRecordsMatchWhileNodeClocksStep` adds the omitted steps of the nodes' clocks. Nine of 800 seeds failed, all with a restart of the expert, so it does not judge that combination; see below. A sleep of the expert that stops its clock is still omitted, because nobody sees that time.
+`TestFreezeRecordsMatchWhileNodeClocksStep` adds the omitted steps of the nodes' clocks. Nine of 800 seeds failed, all with a restart of the expert; see [Clocks](#clocks).
+Both random tests now judge that combination, and draw a sleep that stops the expert's clock. They used to undo a node's clock offset by the best overlap with any gap, which
+moved a right record into a longer gap in 3 of 1,400 seeds. They now choose the offset that brings its start and end nearest to one gap.
+
+## A leave without signaling, and an absence at the end
+
+Found by independent model testers.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| The time from a technician's offline leave until its commit was a freeze | The expert knew of the leave, but measured until the registry's end | It stops at the leave, and continues if another device voids that | `TestLeavingWithoutSignalingRecordsNoFreeze`, `TestFreezeEndsAtALeaveWithoutSignaling` |
+| The same, if the expert had no signaling either | The leader presumes that a silent expert waits | The field peer's report says that the picture moved at the leave, or that the expert confirmed it | The same |
+| An expert that stayed away until the end had no record | Only its return recorded an absence | The session's end does too | `TestAbsenceThatLastsUntilTheEndIsRecorded` |
+
+## Freezes that only the field peer knows
+
+The field peer used to pass an unreporting expert's freezes to that expert's next instance, one in each heartbeat. They were lost if the field peer restarted, if the new
+device got no picture, or if there was no next instance. It now stores them and reports them to the registry itself, which removed the heartbeat's field and its receipt.
+It waits until the expert changes stores, the call ends or it restarts, because the expert's own record has the routes, and the registry keeps only the first.
+
+**Cost.** One write at the field peer for each freeze that stays unreported for 3 s. If such an expert does report after the call's end, the record remains the estimate, without routes.
+
+**Tests.** `TestUnreportedFreezesOutliveBothPrograms`, `TestUnreportedFreezesOutliveANewDeviceThatGetsNoPicture`, `TestUnreportedFreezesOutliveAnExpertThatNeverReturns`.
+
+## Clocks
+
+The store, the leader's estimate and the earlier records were all dated by wall clocks, and are compared with each other. Nodes correct only differences above 10 s, and no step that they share.
+
+| Option | Why not, or why |
+|---|---|
+| The new instance compares the cluster's time with its own wall clock | It cannot tell which of the two has stepped |
+| The registry moves its dates when the leader sees a step | A new leader cannot see one, and recorded dates would change after their webhooks |
+| **A clock that all nodes share and that never steps** | Chosen. Each node continues the oldest clock that it hears of. A record keeps the wall clock's lead for display |
+
+Of 1,200 seeds with steps, 13 failed before and 27 records were approximate.
+
+A browser's clock stops while its device sleeps. The sleep then had no record, and older unreported freezes were dated too late. The expert now inserts a possible sleep
+as far as the next pong confirms it; a step of its wall clock alone inserts nothing.
+
+A new leader also trusted that no picture had followed a stored rejoin, although the shard had had no leader for 30 s. Such a start is now unknown.
+
+**Cost.** Each node sends each other node about 20 bytes a second. A report waits for one pong after a possible sleep.
+
+**Tests.** `TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact`, `TestSleepThatStopsTheExpertsClockIsAFreeze`, `TestSharedClocksAgreeWhateverTheirStartsAndWallClocks`.
 
 ## Open
 
 | Case | Argument | Test that is expected to fail |
 |---|---|---|
 | The expert dies milliseconds after the only picture between two freezes, which become one record | No disk or message differs from a run without that picture. Only a write before each such picture is shown could, and a crash after the write would then be wrong the other way. The random test joins such gaps | `TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords` |
-| Seed 1318 is like that, but a heartbeat did leave | A new instance withholds its first picture's time for 0.5 s. Sending it would, by reading, lose the first freeze instead of joining it, so nothing was changed. The random test fails such a seed | The same |
-| A node's clock steps while a freeze spans the expert's restart, and the record is short, long or missing | The store and the leader's estimate are dated by the nodes' wall clocks, and the later date wins. Not fixed: the estimate would need the shard clock | `TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact` |
-| The expert cannot report and changes devices, and the field peer restarts | The field peer could store what it relays; that was not built | `TestUnreportedFreezesOutliveBothPrograms` |
-| The call ends before the new device has a picture | Relayed freezes wait for it, because a heartbeat has room for one freeze. No fix was tried | `TestUnreportedFreezesOutliveANewDeviceThatGetsNoPicture` |
+| The expert and every node restart in one freeze, and the nodes return with another wall time | No monotonic clock of the expert or the cluster spans the freeze. The expert's wall clock disagrees with the nodes', as it does when the expert's own has stepped, which is likelier after a restart. A surviving field peer could decide, but that was not built | `TestFreezeThatSpansARestartOfTheExpertAndOfEveryNodeWithAnotherTimeIsExact` |
 | Both devices lose power in a working call | Nobody knows whether pictures followed the last report, unless the expert writes to disk throughout every call. A write every 1.5 s passed this test, but one of 300 random runs then recorded 19 s of moving picture without a mark, so it was dropped | `TestFreezeIsExactIfBothDevicesLosePower` |

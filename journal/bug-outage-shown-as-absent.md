@@ -11,3 +11,18 @@ Any other refusal, or a lost hello, had the same effect.
 **Cost.** A second socket for one round trip. Released peers keep the fault.
 
 **Tests.** `TestReplacedSocketStaysOpenUntilANodeAcceptsAnother`. `TestSilentSocketIsReplacedAndRequestResent` required the closing at the open, and now requires it at the acceptance.
+
+## A middlebox's reset
+
+An independent model tester reset a running peer's socket and then blocked the peer, which was reported as absent.
+
+**Cause.** The node took every end of a connection soon after a message for the end of the program.
+
+**Fix.** A TCP reset no longer counts. A closing tab sends a close frame, and the kernel closes the socket of a killed process in the orderly way.
+
+**Cost.** A process that ends with unread input also causes a reset. It then looks like an outage, which raises an alert rather than hiding one.
+
+**Test.** `TestOnlyAClosedConnectionMeansThatItsProgramHasEnded` uses real sockets. The simulation's test used one call for both kinds of end, and is now two tests.
+
+**Open.** A proxy that closes the node's side in the orderly way, and then blocks the peer, gives the node and the other peer exactly the input of a killed process: the end of the stream, and then silence on every route.
+Requiring a farewell message would instead report every killed program as an outage for 2 hours. `TestPeerBehindAProxyThatClosesItsSocketIsNotAbsent` is expected to fail.

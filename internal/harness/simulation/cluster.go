@@ -136,9 +136,10 @@ func (s *server) startProcess(options *core.Options) {
 	sim := s.cluster.simulator
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], sim.Random.Uint64())
+	sharedClock := nodewire.NewSharedClock(s)
 	shardLeader, err := leader.New(leader.Config{
 		Policy: leader.Policy{Admission: sim.config.admission}, ShardCount: shardCount,
-		Log: s, Network: s, Clock: s, Relays: relayPool{sim, s}, Random: rand.NewChaCha8(seed),
+		Log: s, Network: s, Clock: s, SharedClock: sharedClock, Relays: relayPool{sim, s}, Random: rand.NewChaCha8(seed),
 	})
 	checkError(err)
 	callDirectly := func(call func()) { call() }
@@ -146,6 +147,7 @@ func (s *server) startProcess(options *core.Options) {
 		Leader: shardLeader, CallLeader: callDirectly, CallGateway: callDirectly, Logger: discardLogger,
 		Gateway: gateway.New(gateway.Config{
 			ShardCount: shardCount, Keys: s.cluster.keys, Network: s, Clock: s, FirstSocketID: sim.Random.Uint64(),
+			SharedClock: sharedClock, ListOtherNodes: s.listOtherNodes,
 		}),
 		HandleOperatorMessage: func(_ mesh.NodeID, message *nodewire.GatewayMessage) {
 			sim.sessions[message.CallResult.Id].detail = message.CallResult.Session
@@ -165,6 +167,15 @@ func (s *server) startProcess(options *core.Options) {
 			s.repeatTask(gateway.TickInterval, process.Gateway.Tick)
 		}
 	})
+}
+
+func (s *server) listOtherNodes() (others []mesh.NodeID) {
+	for _, other := range s.cluster.servers {
+		if other != s {
+			others = append(others, other.ID)
+		}
+	}
+	return others
 }
 
 // repeatTask runs task every interval until the process ends.

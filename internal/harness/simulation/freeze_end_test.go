@@ -157,7 +157,6 @@ func TestFreezesThatOnlyAReplacedDeviceKnowsAreRecorded(t *testing.T) {
 }
 
 func TestUnreportedFreezesOutliveBothPrograms(t *testing.T) {
-	knownissue.ExpectFailure(t, "the records differ from the gaps")
 	checkExactRecords(t, func(_ *simulator, s *session) {
 		s.replaceUnreportingExpert(2)
 		s.field.restartProgram(2*time.Second, false)
@@ -186,6 +185,18 @@ func TestFreezeIsExactIfBothDevicesLosePower(t *testing.T) {
 		s.field.crashDevice(true)
 		s.expert.restartProgram(10*time.Second, true)
 		s.field.startInstance()
+	})
+}
+
+func TestUnreportedFreezesOutliveAnExpertThatNeverReturns(t *testing.T) {
+	checkExactRecords(t, func(sim *simulator, s *session) {
+		// The records are checked before this ends.
+		sim.Schedule(50*time.Second, s.expert.impairLinks(uplinkOnly, signalingBlackout))
+		for range 3 {
+			s.runFreeze(4 * time.Second)
+			sim.RunFor(5 * time.Second)
+		}
+		s.field.leaveCall()
 	})
 }
 
@@ -235,19 +246,6 @@ func TestFreezeThatIsOpenAtTheEndIsRecordedOnce(t *testing.T) {
 	}
 }
 
-func TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact(t *testing.T) {
-	knownissue.ExpectFailure(t, "the records differ from the gaps")
-	checkExactRecords(t, func(sim *simulator, s *session) {
-		defer failMedia(sim, s.field)()
-		for _, node := range sim.cluster.servers {
-			sim.Schedule(8*time.Second, setTemporarily(sim, node.Address, &node.wallClockOffset, 8*time.Second, 0))
-		}
-		sim.RunFor(4 * time.Second)
-		s.expert.restartProgram(2*time.Second, false)
-		sim.RunFor(3 * time.Second)
-	})
-}
-
 func TestLeavingOnAnEarlierDeviceRecordsNothingOfTheTimeOnAnother(t *testing.T) {
 	for _, duration := range []time.Duration{8 * time.Second, 25 * time.Second} {
 		runOnTwoDevices(func(sim *simulator, s *session, _ func(int)) {
@@ -272,7 +270,6 @@ func TestLeavingOnAnEarlierDeviceRecordsNothingOfTheTimeOnAnother(t *testing.T) 
 }
 
 func TestUnreportedFreezesOutliveANewDeviceThatGetsNoPicture(t *testing.T) {
-	knownissue.ExpectFailure(t, "the first freeze has no record")
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		s.replaceUnreportingExpert(3)

@@ -18,22 +18,15 @@ import (
 
 // listFreezeFaults returns every kind of fault under which the true gaps and their dates are defined.
 func listFreezeFaults() []faultKind {
-	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
+	return slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
 		// runRandomFreezes steps the nodes' clocks itself, because it must know the offsets. These sessions send no file.
-		return slices.Contains([]string{"node clock step", "source edit", "peer suspension"}, kind.name)
+		return kind.name == "node clock step" || kind.name == "source edit"
 	})
-	// A device that sleeps shows nothing, and its clock does not count that time.
-	return append(kinds, faultKind{"peer suspension", func(sim *simulator, target *peer) func() {
-		if running := target.getRunningInstance(); running != nil {
-			return running.suspendInstance(target.role == wire.Role_FIELD && sim.drawBool(0.3))
-		}
-		return nil
-	}})
 }
 
 func (sim *simulator) convertFreezes(freezes []*wire.Freeze) (gaps []pictureGap) {
 	for _, freeze := range freezes {
-		start := sim.Now() + time.UnixMilli(freeze.StartedAtMs).Sub(sim.getWallTime())
+		start := sim.Now() + time.UnixMilli(freeze.GetWallStartMs()).Sub(sim.getWallTime())
 		gaps = append(gaps, pictureGap{start, start + time.Duration(freeze.DurationMs)*time.Millisecond})
 	}
 	return gaps
@@ -45,6 +38,16 @@ func (g pictureGap) measureOverlap(others ...pictureGap) (overlap time.Duration)
 		overlap += max(min(g.end, other.end)-max(g.start, other.start), 0)
 	}
 	return overlap
+}
+
+// measureDistance returns the least sum of the differences between the starts and the ends of g and one of others.
+func (g pictureGap) measureDistance(others []pictureGap) time.Duration {
+	// A record without a gap is nearest where its date is within the run.
+	distance := time.Minute + g.start.Abs()
+	for _, other := range others {
+		distance = min(distance, (g.start-other.start).Abs()+(g.end-other.end).Abs())
+	}
+	return distance
 }
 
 func (s *session) listFreezeRecords() []*wire.Freeze {
@@ -155,7 +158,7 @@ func (s *session) checkRandomFreezes(clockOffsets []time.Duration) (differences 
 	recorded := s.simulator.convertFreezes(records)
 	for index, dated := range recorded {
 		for _, offset := range clockOffsets {
-			if shifted := (pictureGap{dated.start - offset, dated.end - offset}); shifted.measureOverlap(seen...) > recorded[index].measureOverlap(seen...) {
+			if shifted := (pictureGap{dated.start - offset, dated.end - offset}); shifted.measureDistance(seen) < recorded[index].measureDistance(seen) {
 				recorded[index] = shifted
 			}
 		}
@@ -201,11 +204,8 @@ func runRandomFreezes(seed uint64, stepsNodeClocks bool, timeline io.Writer) (di
 		if gaps := s.listPictureGaps(sim.Now()); len(gaps) > 0 && sim.Now()-gaps[len(gaps)-1].end < freezeTolerance {
 			sim.RunFor(5 * time.Second)
 		}
-		// TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact shows the known issue of that combination.
-		if clockOffsets == nil || len(s.expert.instances) == 1 {
-			differences = s.checkRandomFreezes(clockOffsets)
-			_, approximateCount = s.compareFreezeRecords()
-		}
+		differences = s.checkRandomFreezes(clockOffsets)
+		_, approximateCount = s.compareFreezeRecords()
 	})
 	return differences, approximateCount
 }

@@ -38,6 +38,8 @@ type instance struct {
 	loops              loopDetector
 
 	sockets map[channel.SocketID]*socket
+	// isSignalingBlocked drops what the nodes send to this instance, but not to another on the same uplinks.
+	isSignalingBlocked bool
 	// receivedVersion is that of the newest update from the registry.
 	receivedVersion uint64
 	paths           map[wire.PathID]transport.Path

@@ -71,7 +71,7 @@ func TestPictureTakenDuringTheExpertsPauseIsNotShownAfterIt(t *testing.T) {
 	}
 }
 
-func TestPauseOnAnotherDeviceStopsTheFirstWithoutARegistry(t *testing.T) {
+func TestPauseOnAnotherDeviceStopsTheFirstWhileEveryNodeIsDown(t *testing.T) {
 	knownissue.ExpectFailure(t, "the first device still sends")
 	runOnTwoDevices(func(sim *simulator, s *session, _ func(int)) {
 		s.field.setMutedAndPaused(false)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -38,10 +37,18 @@ func measureRecoveryByNewPath(t *testing.T, outageDuration time.Duration, areRel
 }
 
 func TestRefusedRelayFallbackDoesNotBlockTheRejoin(t *testing.T) {
-	knownissue.ExpectFailure(t, "recovery while all relays are full")
 	assert.Less(t, measureRecoveryByNewPath(t, 10*time.Second, true), 15*time.Second, "recovery while all relays are full")
 }
 
+func TestNewDirectPathsAreTriedForAsLongAsEveryRelayIsFull(t *testing.T) {
+	for _, outageDuration := range []time.Duration{25 * time.Second, 70 * time.Second, 200 * time.Second} {
+		// The backoff of new paths reaches 32 s.
+		assert.Less(t, measureRecoveryByNewPath(t, outageDuration, true), 35*time.Second)
+	}
+}
+
 func TestRefusedRelayFallbackIsGrantedSoonAfterARelayHasCapacity(t *testing.T) {
-	assert.Less(t, measureRecoveryByNewPath(t, 70*time.Second, false), 5*time.Second)
+	for _, outageDuration := range []time.Duration{12 * time.Second, 33 * time.Second, 70 * time.Second, 95 * time.Second, 200 * time.Second} {
+		assert.Less(t, measureRecoveryByNewPath(t, outageDuration, false), 5*time.Second)
+	}
 }

@@ -161,6 +161,9 @@ func (s *socket) sendToClient(size int, event func(now time.Duration)) {
 
 func (s *socket) Send(payload []byte) {
 	i := s.instance
+	if i.isSignalingBlocked {
+		return
+	}
 	s.sendToClient(len(payload), func(now time.Duration) {
 		message := new(wire.ServerMessage)
 		checkError(message.UnmarshalVT(payload))

@@ -43,8 +43,10 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	if isNewest && e.paths.IsOpen(path) {
 		e.plane.SetRemoteFeatures(wire.Features(message.Features))
 		// The time of a picture is no evidence, and holds under any epoch.
-		e.handleRelayedFreeze(message.Heartbeat)
 		e.handlePictureAge(message.Heartbeat)
+		if choices := message.Heartbeat.GetDeviceChoices(); choices.GetRole() == e.config.Role {
+			e.handleDeviceChoices(choices)
+		}
 	}
 	if !isNewest || message.Heartbeat == nil {
 		return
@@ -96,13 +98,13 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 	} else {
 		e.sink.FillHeartbeat(now, &heartbeat)
 	}
-	if e.fillPictureAge(now, &heartbeat); heartbeat.UnreportedFreeze == nil {
-		// A control has room for one freeze.
-		heartbeat.RelayedFreeze = cmp.Or(e.freezeRelay.GetOldest(), e.freezes.GetRelayReceipt())
-	}
+	e.fillPictureAge(now, &heartbeat)
 	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures | e.driverFeatures)}
 	e.authority.FillControl(&message)
 	message.Probe = e.control.BuildProbe(now)
+	if heartbeat.DeviceChoices = e.buildForwardedChoices(now); message.SizeVT() > wire.MaxControlSize {
+		heartbeat.DeviceChoices = nil
+	}
 	e.intents.FillHeartbeat(&heartbeat, wire.MaxControlSize-message.SizeVT(), e.plane.GetRemoteFeatures())
 	return e.control.EncodeControl(&message)
 }

@@ -49,14 +49,15 @@ type Engine struct {
 	// now is the time of the call in progress, and startedAt that of New.
 	now, startedAt time.Duration
 
-	channel   *channel.Channel
-	authority *authority.Authority
-	intents   *intent.Tracker
-	state     persistentState
-	outcomes  outcomeState
-	inherited inheritedState
-	control   control.Exchange
-	publisher status.Publisher
+	channel     *channel.Channel
+	authority   *authority.Authority
+	intents     *intent.Tracker
+	state       persistentState
+	outcomes    outcomeState
+	inherited   inheritedState
+	otherDevice otherDeviceState
+	control     control.Exchange
+	publisher   status.Publisher
 	// remoteInstance is the newest that the other peer has registered, or nil.
 	remoteInstance *wire.Instance
 	driverFeatures wire.Features
@@ -82,11 +83,11 @@ type Engine struct {
 	playout                 health.PlayoutMonitor
 	monitor                 health.Monitor
 	recovery                *recovery.Machine
-	// freezes is used by the expert only.
+	// freezes holds, at the field peer, only what it relays for the expert.
 	freezes freezes.Meter
-	// expertPicture and freezeRelay are used by the field peer only.
-	expertPicture pictureWitness
-	freezeRelay   freezes.Relay
+	// expertPicture and hasLeftWithoutFreeze are used by the field peer only.
+	expertPicture        pictureWitness
+	hasLeftWithoutFreeze bool
 	// policyInput keeps its memory between calls of the policy.
 	policyInput ladder.Input
 	queueFilter ladder.QueueFilter
@@ -150,6 +151,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		inherited:   inherited,
 	}
 	engine.freezes = freezes.NewMeter(now, config.ClockOriginMs, config.Instance.StartCount, state)
+	engine.freezes.TrackSleep(config.GetPossibleSleep)
 	engine.channel.FillReport, engine.channel.GetEvidenceAge = engine.fillReport, engine.getEvidenceAge
 	engine.signals = paths.NewExchange(engine.paths)
 	engine.channel.Start = channel.NewStartTime(now, config.ClockOriginMs, config.GetPossibleSleep)
@@ -192,6 +194,7 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	deadline := now + maxAdvanceInterval
 	e.applyOverdueLeave()
 	e.adoptDueGrant()
+	e.trackLeave()
 	e.advanceDataPlane()
 	switch {
 	case e.isAdmitted():

@@ -5,7 +5,6 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/engine/freezes"
 	"github.com/galewright/galewright/internal/peer/engine/probe"
-	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -84,29 +83,36 @@ func (e *Engine) handlePictureAge(heartbeat *wire.Heartbeat) {
 			e.control.GetNewestAge() > maxWitnessDelay,
 		}
 		if unreported == nil || !e.expertPicture.isLate {
-			e.freezeRelay.HandleDescription(shownAt, unreported)
+			e.freezes.HandleDescription(e.now, shownAt, unreported)
 		}
 	}
 }
 
-// handleRelayedFreeze takes Heartbeat.RelayedFreeze of the newest heartbeat, which may be nil.
-func (e *Engine) handleRelayedFreeze(heartbeat *wire.Heartbeat) {
-	switch relayed := heartbeat.GetRelayedFreeze(); {
-	case heartbeat == nil:
-	case e.config.Role == wire.Role_FIELD:
-		e.freezeRelay.SetGeneration(e.authority.GetGrant().GetExpertGeneration())
-		e.freezeRelay.HandleReceipt(relayed)
-	case relayed == nil:
-		e.freezes.DiscardRelayReceipt()
-	case e.control.GetNewestAge() > 0 && e.control.GetNewestAge() <= maxWitnessDelay+e.getRoundTrip()/2:
-		if age := e.control.PeekAge(e.now, time.Duration(relayed.StartedAtMs)*time.Millisecond); age != clock.Never {
-			e.freezes.HandleRelayedFreeze(e.now, age-e.getRoundTrip()/2, relayed)
-		}
+// handleExpertInstance precedes the change of remoteInstance to instance. An expert on the same store reports
+// its predecessor's freezes itself.
+func (e *Engine) handleExpertInstance(instance *wire.Instance) {
+	if previous := e.remoteInstance; previous.GetId() != instance.GetId() &&
+		(instance.GetStoreId() == "" || previous.GetStoreId() != instance.GetStoreId()) {
+		e.freezes.RelayDescribed(e.now)
+	}
+}
+
+// trackLeave follows the leave of the field peer's user, at either peer.
+func (e *Engine) trackLeave() {
+	switch isRegistered := e.authority.GetGeneration() != 0; {
+	case e.config.Role == wire.Role_FIELD && e.lifecycle == leaving:
+		e.freezes.RelayOverdue(e.now)
+		isConfirmed := e.authority.IsAdmitted() && !e.intents.AwaitsReceipt()
+		isMoving := e.expertPicture.generation != 0 && e.now-e.expertPicture.shownAt < wire.MinFreezeDuration+e.getRoundTrip()/2
+		e.hasLeftWithoutFreeze = e.hasLeftWithoutFreeze || isConfirmed || isMoving
+	case e.config.Role == wire.Role_EXPERT && e.lifecycle == running && isRegistered:
+		e.freezes.SetPeerLeft(e.now, e.intents.GetRemote().GetLeft())
 	}
 }
 
 // fillReport implements channel.Channel.FillReport.
 func (e *Engine) fillReport(now time.Duration, report *wire.Report) {
+	report.HasLeftWithoutFreeze, report.DeviceChoices = e.hasLeftWithoutFreeze, e.buildDeviceChoices(now)
 	switch {
 	case e.config.Role == wire.Role_EXPERT:
 		report.Picture, report.PictureShownAtMs = e.freezes.BuildReport(now), e.freezes.GetPictureTimeMs()
@@ -177,6 +183,7 @@ func (e *Engine) submitFreezes() {
 func (e *Engine) finishFreezes() {
 	switch {
 	case e.config.Role != wire.Role_EXPERT:
+		e.freezes.RelayOverdue(e.now)
 	case e.authority.GetGeneration() == 0:
 		e.freezes.FinishUnregistered(e.now)
 	default:
@@ -194,7 +201,9 @@ func (e *Engine) owesFreezes() bool {
 // storeFreezes keeps for the next instance what neither the registry nor the field peer may know.
 func (e *Engine) storeFreezes() {
 	if e.config.Role != wire.Role_EXPERT {
-		e.storeWitness()
+		if e.storeWitness(); e.freezes.UpdateRelayState(e.now, e.state.PeerState) {
+			e.state.markChanged()
+		}
 		return
 	}
 	if e.lifecycle != running {

@@ -46,17 +46,31 @@ func (e *Engine) advanceRecovery() time.Duration {
 		if decision.Step > wire.Step_WAIT && (decision.UsePath != 0 || e.canCreatePath(decision.Step.GetPathKind())) {
 			e.beginAttempt(decision, e.recovery.GetCause())
 		}
-		e.maintainPaths(observed, open)
+		e.maintainPaths(observed, open, decision)
 	}
 	if e.recovery.NeedsAttempt() && e.canFieldPeerReceiveGrant() {
 		wait := ladder.Decision{Step: wire.Step_WAIT, Evidence: wire.Evidence_STALL_DETECTED}
 		e.beginAttempt(wait, e.recovery.GetCause())
 	} else if path := e.recovery.GetRecoveredPath(); path != 0 {
+		e.completeAttempt(path)
+	}
+	return observed.Deadline
+}
+
+// completeAttempt follows evidence on path. A completion keeps only one direct
+// path, so a spare one beside a preferred one is first put in use.
+func (e *Engine) completeAttempt(path wire.PathID) {
+	grant := e.authority.GetGrant()
+	proven, preferred := grant.FindPath(path), grant.FindPath(wire.PathID(grant.PreferredPath))
+	switch {
+	case proven.GetKind() != wire.PathKind_DIRECT || proven.InUse || preferred.GetKind() != wire.PathKind_DIRECT:
 		e.submit(slotComplete, &wire.Request{Operation: &wire.Request_CompleteAttempt{
 			CompleteAttempt: &wire.CompleteAttempt{Path: uint32(path)},
 		}})
+	case e.config.Role == wire.Role_EXPERT:
+		decision := ladder.Decision{Step: wire.Step_PATH_RESTART, UsePath: path, Evidence: wire.Evidence_SPARE_PATH_VERIFIED}
+		e.beginAttempt(decision, grant.Reason)
 	}
-	return observed.Deadline
 }
 
 // canFieldPeerReceiveGrant reports whether a wait may begin. A new epoch that the field
@@ -131,7 +145,7 @@ func (e *Engine) chooseStep(observed recovery.Observation, open []paths.Path) la
 	return e.config.Tuning.Policy.ChooseStep(&e.policyInput)
 }
 
-func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path) {
+func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path, decision ladder.Decision) {
 	grant := observed.Grant
 	var plan paths.Plan
 	if e.config.Role == wire.Role_EXPERT {
@@ -142,6 +156,9 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path)
 		}
 		e.planner.IsLinkNarrow = e.delivery.IsNarrow
 		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, evidencePath)
+		if decision.Step > wire.Step_WAIT && e.channel.LacksRelay(slotAdmittedBegin) && e.canCreatePath(wire.PathKind_DIRECT) {
+			replaceDirectSpare(&plan, open)
+		}
 	}
 	// Each request changes the grant that the next one would name, so they go one at a time.
 	switch dropped := cmp.Or(e.paths.FindClosed(grant), plan.Drop); {
@@ -158,6 +175,17 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path)
 			Step: ladder.GetStep(grant.FindPath(plan.Promote).Kind), UsePath: plan.Promote,
 			Evidence: wire.Evidence_SPARE_PATH_VERIFIED,
 		}, wire.Reason_PATH_SWITCH)
+	}
+}
+
+// replaceDirectSpare makes plan try a new direct path while an overdue step waits for a relay with capacity.
+// A further step would cancel that request, whereas a spare path changes no epoch.
+func replaceDirectSpare(plan *paths.Plan, open []paths.Path) {
+	plan.AddDirect = true
+	for _, path := range open {
+		if path.Kind == wire.PathKind_DIRECT && !path.InUse {
+			plan.Drop = wire.PathID(path.Id)
+		}
 	}
 }
 

@@ -32,15 +32,22 @@ func (e *Engine) ApplyAction(now time.Duration, action *wire.Action) error {
 	if action.Transfer != 0 && e.plane.GetTransfers().HasEnded(wire.TransferID(action.Transfer)) {
 		return nil
 	}
-	e.intents.Apply(action)
 	if action.Setting == wire.Setting_LEAVE && action.Value {
 		// This leave applies to whichever session now has the ID.
 		e.inherited.defersLeave = false
 	}
+	if e.otherDevice.recordLocalAction(now, action); action.ChosenAtMs != 0 {
+		e.publisher.RepeatReport()
+	}
+	e.applyAction(action)
+	return nil
+}
+
+func (e *Engine) applyAction(action *wire.Action) {
+	e.intents.Apply(action)
 	e.state.markChanged()
 	e.applyIntents()
 	e.control.RequestHeartbeat()
-	return nil
 }
 
 // applyIntents puts the current choices of both users into effect.
@@ -70,6 +77,10 @@ func (e *Engine) submitIntent() {
 		e.intents.RetainTransfers(transfer.ListUnfinished(e.state.PeerState))
 		e.state.markChanged()
 	}
+	if e.now < e.otherDevice.heldUntil {
+		return
+	}
+	e.otherDevice.heldUntil = 0
 	if uncommitted := e.intents.GetUncommitted(); uncommitted != nil && e.channel.IsFree(e.now, slotIntent) {
 		submitted := uncommitted.CloneVT()
 		submitted.SubmittedAtMs = cmp.Or(e.freezes.ConvertToUnixMs(e.now), e.getDeviceTimeMs(e.now))

@@ -55,6 +55,8 @@ func (e *Engine) AddNodeURLs(nodeURLs []string) { e.channel.AddNodeURLs(nodeURLs
 // HandleMessage handles a message from a signaling node and keeps parts of it.
 func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *wire.ServerMessage) {
 	e.now = now
+	// Without a registry, a socket that has been replaced may be the only one.
+	e.handleDeviceChoices(message.DeviceChoices)
 	if !e.channel.HandleMessage(now, id, message) {
 		return
 	}
@@ -154,6 +156,7 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 		if e.remoteInstance != nil && e.remoteInstance.Id != peer.Instance.GetId() && !e.authority.IsAdmitted() {
 			e.plane.DiscardAudio()
 		}
+		e.handleExpertInstance(peer.Instance)
 		e.remoteInstance = peer.Instance
 	case peer.Instance.GetId() == e.config.Instance.Id:
 		if generation == 0 {

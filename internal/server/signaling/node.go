@@ -130,7 +130,7 @@ func (n *Node) openComponents() (err error) {
 	}
 	n.mesh.SetSchedule(normalSchedule)
 	// The leader and the log refer to each other; neither calls the other before Start.
-	dependencies := new(leaderDependencies)
+	dependencies, sharedClock := new(leaderDependencies), nodewire.NewSharedClock(clusterClock{n})
 	n.leader, err = leader.New(leader.Config{
 		Policy:             config.Policy,
 		ShardCount:         config.ShardCount,
@@ -138,6 +138,7 @@ func (n *Node) openComponents() (err error) {
 		Relays:             dependencies,
 		Network:            incarnationNetwork{n},
 		Clock:              cmp.Or[nodewire.Clock](config.LeaderClock, clusterClock{n}),
+		SharedClock:        sharedClock,
 		Random:             cryptorand.Reader,
 		OnEvent:            config.OnEvent,
 		Logger:             config.Logger,
@@ -174,6 +175,7 @@ func (n *Node) openComponents() (err error) {
 		ShardCount: config.ShardCount, Keys: config.Keys, Network: incarnationNetwork{n}, Clock: clusterClock{n},
 		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
 		ListBridgeURLs: n.listBridgeURLs, NodeCount: len(config.Members),
+		SharedClock: sharedClock, ListOtherNodes: n.listOtherNodes,
 	})
 	n.router.Gateway, n.router.GetIncarnation = n.gateway, n.replication.GetIncarnation
 	return nil
@@ -212,6 +214,15 @@ func (n *Node) tickGateway() {
 		n.gateway.Tick()
 		n.updateSaturation()
 	})
+}
+
+func (n *Node) listOtherNodes() (others []mesh.NodeID) {
+	for _, member := range n.replication.ListMembers() {
+		if member.ID != n.config.ID {
+			others = append(others, member.ID)
+		}
+	}
+	return others
 }
 
 func (n *Node) listClientURLs() []string {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -43,6 +44,7 @@ type Conn struct {
 	// writeTimer runs while transport has output that stream did not accept.
 	writeTimer               *time.Timer
 	hasSentClose, isReleased bool
+	wasReset                 bool
 }
 
 // outbox holds what other goroutines have requested since the last round.
@@ -61,6 +63,9 @@ func (c *Conn) Close() { c.updateOutbox(func() { c.outbox.isClosing = true }) }
 
 // Abort closes the socket without sending anything more.
 func (c *Conn) Abort() { c.updateOutbox(func() { c.outbox.isAborted = true }) }
+
+// WasReset reports whether a TCP reset ended the socket before the other end had closed it. Only [Handler.HandleClose] may call it.
+func (c *Conn) WasReset() bool { return c.wasReset }
 
 // markReady replaces the poller for a stream that has no descriptor.
 func (c *Conn) markReady() { c.updateOutbox(func() { c.outbox.isReady = true }) }
@@ -125,7 +130,7 @@ func (c *Conn) handleReadiness() {
 	hasOverflowed := len(c.transport.output) > max(backlogSize, maxBacklogSize)
 	c.flushFrames()
 	if hasOverflowed || !errors.Is(err, errNoInput) {
-		c.release()
+		c.releaseAfterError(err)
 	}
 }
 
@@ -186,8 +191,13 @@ func (c *Conn) flushFrames() {
 		c.transport.output = bytes.Clone(c.transport.output)
 	}
 	if err != nil {
-		c.release()
+		c.releaseAfterError(err)
 	}
+}
+
+func (c *Conn) releaseAfterError(err error) {
+	c.wasReset = errors.Is(err, syscall.ECONNRESET)
+	c.release()
 }
 
 func (c *Conn) writeOutput() error {

@@ -57,6 +57,10 @@ func (c *Channel) IsJoinRefused() bool {
 }
 
 func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
+	if refusal.KeepsSocket && !c.isIndirect() {
+		c.closeReplaced()
+		c.replacedID, c.socket.id = c.socket.id, 0
+	}
 	c.closeCurrent()
 	c.failures.addCause(now, c.socket.nodeURL, refusal.Message)
 	r := &c.refusals

@@ -133,10 +133,10 @@ func (c *Channel) SetReport(report *wire.Report) {
 	c.report, c.nextReportAt = report, 0
 }
 
-// scheduleResubmission makes requests due on a new socket. A retry-after stays in force.
+// scheduleResubmission makes requests due on a new socket. A retry-after stays in force until it has passed.
 func (c *Channel) scheduleResubmission(now time.Duration) {
 	for _, pending := range c.requests {
-		if pending.message != nil && pending.result != wire.Result_RETRY_LATER {
+		if pending.message != nil && (pending.result != wire.Result_RETRY_LATER || pending.queuedSince != 0) {
 			pending.dueAt = now
 		}
 	}

@@ -52,6 +52,8 @@ type Meter struct {
 	phase   meterPhase
 	// leavesFreezeToLeader is true if the call ended in a freeze whose start only the shard leader may know.
 	leavesFreezeToLeader bool
+	// hasPeerLeft is true while the phase is finished because the field peer has announced its leave.
+	hasPeerLeft bool
 	// leftAt is when the user left, or 0.
 	leftAt time.Duration
 	// evidenceAt is the time of the newest picture or other evidence, which route carried under grant.
@@ -70,8 +72,10 @@ type Meter struct {
 
 	// ended is the newest freeze, during its routeDelay.
 	ended *wire.Freeze
-	// relayReceipt names the newest freeze that the field peer has relayed, or is nil.
-	relayReceipt *wire.Freeze
+
+	// described holds, at the field peer, the freezes that the expert has not reported. newestDescribed may be nil.
+	described       []*wire.Freeze
+	newestDescribed *wire.Freeze
 }
 
 type meterPhase uint8
@@ -101,15 +105,21 @@ func (t *durationTally[Value]) addDuration(value Value, duration time.Duration) 
 // NewMeter returns the meter of an instance that starts at now. wallOriginMs is the device's
 // Unix time at which the clock read 0, and state is what earlier instances have stored.
 func NewMeter(now time.Duration, wallOriginMs int64, startCount uint64, state *wire.PeerState) Meter {
-	return Meter{
+	meter := Meter{
 		queue: newQueue(wallOriginMs, startCount, state), earlier: newPredecessor(now, state), evidenceAt: now,
 	}
+	if state.AnnouncedPeer.GetIntent().GetLeft() {
+		meter.phase, meter.hasPeerLeft = finished, true
+	}
+	return meter
 }
 
 // GetPictureAge returns the time since the newest picture or other evidence of this instance; false if it has had none,
 // or if the field peer must still keep the time of an earlier instance's picture.
 func (m *Meter) GetPictureAge(now time.Duration) (time.Duration, bool) {
-	return now - m.evidenceAt, m.phase == measuring && (m.earlier.isWitnessed || !m.ended.GetSpansRestart())
+	isMeasuring := m.phase == measuring && (m.earlier.isWitnessed || !m.ended.GetSpansRestart())
+	// The receipt of the field peer's leave describes the last freeze.
+	return now - m.evidenceAt, isMeasuring || m.hasPeerLeft && len(m.measured) > 0
 }
 
 // GetPictureTimeMs returns the cluster's time of the newest picture or other evidence of this instance, or 0.
@@ -172,6 +182,7 @@ func (m *Meter) Observe(observed recovery.Observation, route Route, reachability
 }
 
 func (m *Meter) checkSuspension(now time.Duration) {
+	m.detectSleep(now)
 	if gap := now - m.observedAt; m.observedAt != 0 && m.phase == measuring && gap > suspensionTimeout {
 		m.sources.addDuration(wire.FreezeSource_EXPERT_AWAY, gap)
 		m.observedAt = now
@@ -216,6 +227,17 @@ func (m *Meter) HandleLeave(now time.Duration, generation uint64) {
 	}
 	m.earlier.checkGeneration(generation)
 	m.Finish(now)
+}
+
+// SetPeerLeft states whether the field peer's user has left. The expert then waits for no picture, although the
+// registry may learn of the leave much later, or never if that user continues on another device.
+func (m *Meter) SetPeerLeft(now time.Duration, hasLeft bool) {
+	if hasLeft && !m.hasPeerLeft {
+		m.Finish(now)
+	} else if !hasLeft && m.hasPeerLeft {
+		m.phase, m.evidenceAt, m.timeout, m.leavesFreezeToLeader = measuring, now, 0, false
+	}
+	m.hasPeerLeft = hasLeft
 }
 
 // Finish ends the measurement when the call ends. A freeze in progress is reported as unfinished.

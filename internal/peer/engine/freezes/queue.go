@@ -69,7 +69,7 @@ func (q *queue) HasUnreported() bool { return len(q.inherited)+len(q.measured) >
 // BuildRequest returns the oldest freezes that the registry may lack, or nil if outstanding, which may be nil, holds them.
 func (q *queue) BuildRequest(now time.Duration, outstanding *wire.RecordFreezes) *wire.RecordFreezes {
 	count := min(len(q.inherited)+len(q.measured), wire.MaxFreezeCount)
-	if count <= len(outstanding.GetFreezes()) || !q.clock.hasAnswer {
+	if count <= len(outstanding.GetFreezes()) || !q.clock.hasAnswer || len(q.clock.sleeps) > 0 {
 		return nil
 	}
 	request, nowMs := new(wire.RecordFreezes), now.Milliseconds()
@@ -85,7 +85,9 @@ func (q *queue) BuildRequest(now time.Duration, outstanding *wire.RecordFreezes)
 		}
 		request.Freezes = append(request.Freezes, shifted)
 	}
-	request.Freezes = append(request.Freezes, q.measured[:count-len(request.Freezes)]...)
+	for _, freeze := range q.measured[:count-len(request.Freezes)] {
+		request.Freezes = append(request.Freezes, freeze.CloneVT()) // A sleep may move the original.
+	}
 	return request
 }
 

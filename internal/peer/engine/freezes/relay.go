@@ -1,80 +1,71 @@
 package freezes
 
 import (
-	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// Relay keeps, at the field peer, the freezes that an expert without signaling has described in its heartbeats. If the
-// expert continues on another device, they pass to the new instance. The zero value is ready to use.
-type Relay struct {
-	generation uint64
-	// described holds the unreported freezes of the instance with generation, and orphaned those of earlier instances.
-	described, orphaned []*wire.Freeze
-}
+// The field peer keeps the freezes that an expert without signaling describes in its heartbeats. It reports them
+// once the expert may never do so. The expert's own records have more detail, so they are not reported earlier.
 
-// SetGeneration states the expert's current instance.
-func (r *Relay) SetGeneration(generation uint64) {
-	if generation != r.generation {
-		r.orphaned = append(r.orphaned, r.described[:min(len(r.described), maxQueueLength-len(r.orphaned))]...)
-		r.generation, r.described = generation, nil
-	}
-}
+// minRelayAge is the time after a freeze in which an expert with signaling has reported it.
+const minRelayAge = 3 * time.Second
 
 // HandleDescription takes wire.Heartbeat.UnreportedFreeze, which is relative to shownAt. nil shows that all are reported.
-func (r *Relay) HandleDescription(shownAt time.Duration, unreported *wire.Freeze) {
-	freeze, count := shiftFreeze(unreported, shownAt.Milliseconds()), len(r.described)
+func (m *Meter) HandleDescription(now, shownAt time.Duration, unreported *wire.Freeze) {
+	m.detectSleep(now)
+	start := shownAt + toDuration(unreported.GetStartedAtMs())
+	duration := toDuration(int64(unreported.GetDurationMs()))
 	switch {
-	case freeze == nil:
-		r.described = nil
-	case count > 0 && freeze.StartedAtMs+int64(freeze.DurationMs/2) < r.described[count-1].GetEndedAtMs():
+	case unreported == nil:
+		m.described = nil
+	case m.newestDescribed != nil && (start+duration/2).Milliseconds() < m.newestDescribed.GetEndedAtMs():
 		// Every heartbeat repeats the newest freeze.
-	case count < maxQueueLength && isPlausible(unreported):
-		r.described = append(r.described, freeze)
+	case len(m.described) < maxQueueLength && isPlausible(unreported) && duration >= wire.MinFreezeDuration:
+		m.newestDescribed = newEstimate(start, start+duration, unreported.Cause, unreported.Source)
+		if unreported.Unfinished {
+			m.newestDescribed.Unfinished, m.newestDescribed.EndedBy = true, wire.FreezeEnd_CALL_ENDED
+		}
+		m.described = append(m.described, m.newestDescribed)
 	}
 }
 
-// GetOldest returns wire.Heartbeat.RelayedFreeze, or nil.
-func (r *Relay) GetOldest() *wire.Freeze {
-	if len(r.orphaned) == 0 {
-		return nil
+// RelayDescribed queues the described freezes that ended before limit.
+func (m *Meter) RelayDescribed(limit time.Duration) {
+	for _, freeze := range m.described[:m.countDescribed(limit)] {
+		m.addFreeze(freeze)
+		m.described, m.isStoreOutdated = m.described[1:], true
 	}
-	return r.orphaned[0]
 }
 
-// HandleReceipt takes the expert's wire.Heartbeat.RelayedFreeze, which may be nil.
-func (r *Relay) HandleReceipt(receipt *wire.Freeze) {
-	if oldest := r.GetOldest(); oldest != nil && receipt != nil && receipt.StartedAtMs == oldest.StartedAtMs {
-		r.orphaned = slices.Delete(r.orphaned, 0, 1)
+// RelayOverdue queues the described freezes that the expert has failed to report by now.
+func (m *Meter) RelayOverdue(now time.Duration) { m.RelayDescribed(now - minRelayAge) }
+
+func (m *Meter) countDescribed(limit time.Duration) (count int) {
+	for count < len(m.described) && m.described[count].GetEndedAtMs() <= limit.Milliseconds() {
+		count++
 	}
+	return count
+}
+
+// UpdateRelayState is UpdateState for the field peer. Its next instance reports every overdue freeze.
+func (m *Meter) UpdateRelayState(now time.Duration, state *wire.PeerState) bool {
+	m.detectSleep(now)
+	overdueCount := m.countDescribed(now - minRelayAge)
+	if !m.isStoreOutdated && overdueCount == m.stored.describedCount {
+		return false
+	}
+	m.stored.describedCount = overdueCount
+	var overdue []*wire.Freeze
+	for _, freeze := range m.described[:overdueCount] {
+		overdue = append(overdue, freeze.CloneVT())
+	}
+	m.storeQueue(state, overdue)
+	return true
 }
 
 // isPlausible reports whether freeze, which is dated relative to some instant, ended before that and not weeks before.
 func isPlausible(freeze *wire.Freeze) bool {
 	return freeze != nil && freeze.StartedAtMs > -wire.MaxFreezeAgeMs/2 && freeze.StartedAtMs <= -int64(freeze.DurationMs)
 }
-
-// HandleRelayedFreeze takes the field peer's wire.Heartbeat.RelayedFreeze, which started age before now. It waits for
-// the record of this instance's own restart, which must be the first to meet the leader's estimate.
-func (m *Meter) HandleRelayedFreeze(now, age time.Duration, relayed *wire.Freeze) {
-	receipt := &wire.Freeze{StartedAtMs: relayed.StartedAtMs}
-	if m.phase != measuring || m.ended.GetSpansRestart() || receipt.EqualVT(m.relayReceipt) {
-		return
-	}
-	m.relayReceipt = receipt
-	estimate := newEstimate(-age, toDuration(int64(relayed.DurationMs))-age, relayed.Cause, relayed.Source)
-	// A store that describes the previous instance has its freezes already.
-	if m.earlier.generation == 0 && isPlausible(estimate) {
-		m.Flush()
-		m.addFreeze(shiftFreeze(estimate, now.Milliseconds()))
-		m.isStoreOutdated = true
-	}
-}
-
-// GetRelayReceipt returns the expert's wire.Heartbeat.RelayedFreeze, or nil.
-func (m *Meter) GetRelayReceipt() *wire.Freeze { return m.relayReceipt }
-
-// DiscardRelayReceipt follows a heartbeat without a relayed freeze.
-func (m *Meter) DiscardRelayReceipt() { m.relayReceipt = nil }

@@ -60,7 +60,7 @@ func (m *Meter) DescribeUnreported() *wire.Freeze {
 	}
 	return &wire.Freeze{
 		StartedAtMs: newest.StartedAtMs - m.evidenceAt.Milliseconds(), DurationMs: newest.DurationMs,
-		Cause: newest.Cause, Source: newest.Source,
+		Cause: newest.Cause, Source: newest.Source, Unfinished: newest.Unfinished,
 	}
 }
 

@@ -34,16 +34,19 @@ type storedState struct {
 	// gapEnd is 0 if the state has no gap.
 	gapEnd   time.Duration
 	isFrozen bool
+	// describedCount is the number of the field peer's described freezes in the state.
+	describedCount int
 }
 
 // UpdateState brings the meter's fields of state up to date, and reports whether they have changed.
 // A working call changes nothing.
 func (m *Meter) UpdateState(state *wire.PeerState, progress Progress) bool {
+	m.detectSleep(progress.Now)
 	m.earlier.checkGeneration(progress.Generation)
 	var current storedState
 	switch isWaiting := m.phase == awaitingFirst && m.earlier.hadPicture; {
 	case isWaiting || m.isFrozen():
-		current = storedState{cmp.Or(m.leftAt, progress.Now), true}
+		current = storedState{gapEnd: cmp.Or(m.leftAt, progress.Now), isFrozen: true}
 	case m.phase == measuring && (progress.IsStopping || m.evidenceAt-progress.AnsweredAt >= wire.MinFreezeDuration):
 		current.gapEnd = m.evidenceAt
 	}
@@ -54,26 +57,27 @@ func (m *Meter) UpdateState(state *wire.PeerState, progress Progress) bool {
 	if !m.isStoreOutdated && !isGapOutdated && !isNewGeneration {
 		return false
 	}
-	m.stored, m.isStoreOutdated = current, false
+	m.stored, state.PictureGap = current, m.buildGap(current.gapEnd)
 	state.PictureGeneration = max(state.PictureGeneration, progress.Generation)
-	state.ClockOriginMs, state.ClockCorrectionMs = m.clock.originMs, m.clock.originMs-m.clock.wallOriginMs
-	state.UnreportedFreezes, state.PictureGap = m.listUnreported(), m.buildGap(current.gapEnd)
+	if m.phase == awaitingFirst {
+		m.storeQueue(state, m.earlier.listUnrecorded(m.clock.originMs))
+	} else {
+		m.storeQueue(state, m.buildEndedRecords())
+	}
 	return true
 }
 
-// listUnreported returns every freeze that the registry may lack, on this instance's clock.
-func (m *Meter) listUnreported() (freezes []*wire.Freeze) {
-	for _, freeze := range m.inherited {
-		freezes = append(freezes, shiftFreeze(freeze, -m.clock.originMs))
+// storeQueue puts every freeze that the registry may lack into state, on this instance's clock. It numbers unqueued.
+func (q *queue) storeQueue(state *wire.PeerState, unqueued []*wire.Freeze) {
+	var inherited []*wire.Freeze
+	for _, freeze := range q.inherited {
+		inherited = append(inherited, shiftFreeze(freeze, -q.clock.originMs))
 	}
-	ended := m.buildEndedRecords()
-	if m.phase == awaitingFirst {
-		ended = m.earlier.listUnrecorded(m.clock.originMs)
+	for index, record := range unqueued {
+		record.Sequence = q.lastSequence + 1 + uint64(index)
 	}
-	for index, record := range ended {
-		record.Sequence = m.lastSequence + 1 + uint64(index)
-	}
-	return slices.Concat(freezes, m.measured, ended)
+	state.ClockOriginMs, state.ClockCorrectionMs = q.clock.originMs, q.clock.originMs-q.clock.wallOriginMs
+	state.UnreportedFreezes, q.isStoreOutdated = slices.Concat(inherited, q.measured, unqueued), false
 }
 
 // buildGap returns the time from the last picture until end, or nil if end is 0.

@@ -68,6 +68,16 @@ func (t *Tracker) GetUncommitted() *wire.Intent {
 	return t.local
 }
 
+// ListUnmergedMediaActions returns each pending mute, pause of video and leave that no registered instance has merged.
+func (t *Tracker) ListUnmergedMediaActions() (actions []*wire.Action) {
+	for _, action := range t.pending {
+		if action.Transfer == 0 && action.ChosenAtMs != 0 {
+			actions = append(actions, &wire.Action{Setting: action.Setting, Value: action.Value, ChosenAtMs: action.ChosenAtMs})
+		}
+	}
+	return actions
+}
+
 // IsVideoPaused reports whether either user has paused video.
 func (t *Tracker) IsVideoPaused() bool { return t.local.VideoPaused || t.remote.GetVideoPaused() }
 

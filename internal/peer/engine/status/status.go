@@ -46,6 +46,9 @@ func (p *Publisher) IsDue(now time.Duration, status wire.Status, reason, audioRe
 	return status != p.published.Status || isReasonDue || now-p.publishedAt >= detailInterval
 }
 
+// RepeatReport makes the next TakeReport return a report.
+func (p *Publisher) RepeatReport() { p.reported = nil }
+
 func (p *Publisher) hasOtherReasons(reason, audioReason wire.Reason) bool {
 	return reason != p.published.Reason || audioReason != p.published.AudioReason
 }

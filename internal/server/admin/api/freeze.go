@@ -100,7 +100,7 @@ func ConvertFreeze(freeze *wire.Freeze) Freeze {
 const maxJSONTimeMs = 253_402_300_799_999
 
 func convertStart(freeze *wire.Freeze) time.Time {
-	return time.UnixMilli(min(max(freeze.StartedAtMs, 0), maxJSONTimeMs)).UTC()
+	return time.UnixMilli(min(max(freeze.GetWallStartMs(), 0), maxJSONTimeMs)).UTC()
 }
 
 func convertRoute(route *wire.FreezeRoute) FreezeRoute {

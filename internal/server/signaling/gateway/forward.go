@@ -110,7 +110,9 @@ func (s *Socket) recordReport(message *wire.ClientMessage, now time.Time) (hasCh
 	if s.pictureTimeMs = report.GetPictureShownAtMs(); report != nil {
 		report.PictureShownAtMs = 0
 	}
-	if s.reportedAt, hasChanged = s.estimateSendTime(message, now), !report.EqualVT(s.report); hasChanged {
+	s.reportedAt = s.estimateSendTime(message, now)
+	s.takeDeviceChoices(report)
+	if hasChanged = !report.EqualVT(s.report); hasChanged {
 		s.report, s.reportNumber = report, s.reportNumber+1
 	}
 	return hasChanged
@@ -233,6 +235,7 @@ func (s *Socket) resendUnanswered(now time.Time) {
 	s.pending = kept
 	if len(due) > 0 || s.attachment != nil && s.isResendDue(s.attachment, now) {
 		s.gateway.enqueueForward(s.route.leader, s.buildForward(now, due))
+		s.announceDeviceChoices(now)
 	}
 }
 

@@ -80,6 +80,10 @@ type Config struct {
 	Keys       *token.KeySet
 	Network    nodewire.Network
 	Clock      nodewire.Clock
+	// SharedClock is also the leader's. It needs ListOtherNodes, and may be nil.
+	SharedClock *nodewire.SharedClock
+	// ListOtherNodes, if not nil, returns the other members of the cluster.
+	ListOtherNodes func() []mesh.NodeID
 	// FirstSocketID must be random, so that a delivery for a socket of the node's
 	// previous run reaches no socket of this run.
 	FirstSocketID uint64
@@ -114,6 +118,8 @@ type Gateway struct {
 	clients      map[clientKey]*client
 	clientTimers timerheap.Heap[*client]
 	stats        nodewire.GatewayStats
+	// clockAnnouncedAt is zero if the shared clock must be announced at the next tick.
+	clockAnnouncedAt time.Time
 }
 
 // route is one shard's leader and authenticated sockets.
@@ -218,6 +224,7 @@ func (g *Gateway) Tick() {
 	now := g.readClock()
 	g.overload.evaluateWindowIfDue(now, g.capacity.sockets.Len())
 	g.expireClients(now)
+	g.announceSharedClock(now)
 	g.checkLostSockets(now)
 	for _, s := range g.timers.PopDue(now) {
 		s.handleTimer(now)

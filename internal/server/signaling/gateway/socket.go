@@ -28,6 +28,8 @@ type Socket struct {
 	capacityEntry *list.Element
 	// isAttached is true once a leader has accepted the socket, and hasEnded once the session is over.
 	isAttached, hasEnded bool
+	// isShed is true once the peer has been told to move although the socket stays open.
+	isShed bool
 	// isUnpaired is true until the session is known to have its other peer.
 	isUnpaired bool
 	// isBridge is true if a relay forwards the connection.
@@ -55,9 +57,10 @@ type Socket struct {
 	// pictureTimeMs is the PictureShownAtMs that report arrived with.
 	pictureTimeMs int64
 	// forwarded is the other peer's open tunnel, or nil.
-	forwarded *tunnelConn
-	location  socketLocation
-	start     instanceStart
+	forwarded    *tunnelConn
+	location     socketLocation
+	start        instanceStart
+	unregistered unregisteredChoices
 }
 
 // HandleMessage handles one message from the peer. A caller that limits its reads
@@ -88,7 +91,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 		Pong: message.Ping, Welcome: s.takeUnsentWelcome(), TunnelKey: s.buildTunnelKey(message.Hello),
 	}
 	if response.Pong != 0 {
-		response.PongTimeMs = s.gateway.config.Clock.GetWallTime().UnixMilli()
+		s.gateway.datePong(&response)
 		response.SocketClockMs = s.getClockMs(now)
 	}
 	s.gateway.capacity.recordMessage(s)
@@ -119,8 +122,11 @@ func (s *Socket) takeUnsentWelcome() *wire.Welcome {
 // HandleClose is [Socket.Close] for a connection that the other end has closed.
 func (s *Socket) HandleClose() {
 	// A proxy also closes the socket of a peer that is cut off, but only after a longer silence.
-	s.closeSocket(s.gateway.config.Clock.Now().Sub(s.heardAt) < wire.HealthLease)
+	s.closeSocket(!s.isShed && s.gateway.config.Clock.Now().Sub(s.heardAt) < wire.HealthLease)
 }
+
+// HandleReset is [Socket.Close] after a TCP reset. Middleboxes send those, so it says nothing about the peer's program.
+func (s *Socket) HandleReset() { s.closeSocket(false) }
 
 // Close closes the socket and tells the shard leader. It may be called repeatedly.
 func (s *Socket) Close() { s.closeSocket(false) }
@@ -264,14 +270,25 @@ func (s *Socket) handleTimer(now time.Time) {
 		s.closeWithError(newMalformedError("no hello arrived within %v", helloTimeout))
 	case now.Sub(s.heardAt) >= idleTimeout, s.pager.isStalled(now):
 		s.Close()
-	case s.attachment != nil && s.attachment.hasExpired(now) && !s.gateway.overload.isOverloaded:
-		s.refuseService(
-			overloadRetryAfter, fmt.Sprintf("the registry has not answered this node for %v", attachTimeout),
-		)
+	case s.attachment != nil && s.attachment.hasExpired(now) && !s.gateway.overload.isOverloaded && !s.isShed:
+		s.shedUnattached()
 	default:
 		s.resendUnanswered(now)
 		s.gateway.timers.Schedule(&s.timer, s.heardAt.Add(idleTimeout))
 	}
+}
+
+// shedUnattached sends the peer to another node. A peer in a call dials slowly, and meanwhile
+// still needs a socket for the choices on its user's other device.
+func (s *Socket) shedUnattached() {
+	refusal := s.newOverloadError(overloadRetryAfter, fmt.Sprintf("the registry has not answered this node for %v", attachTimeout))
+	if !s.identity.DatesStart || s.report.GetEpoch() == 0 || s.isTunnel() || s.isBridge {
+		s.closeWithError(refusal)
+		return
+	}
+	s.isShed, refusal.KeepsSocket, s.pending = true, true, nil
+	s.sendError(refusal)
+	s.gateway.timers.Schedule(&s.timer, s.heardAt.Add(idleTimeout))
 }
 
 func (s *Socket) sendMessage(message *wire.ServerMessage) {
@@ -280,6 +297,11 @@ func (s *Socket) sendMessage(message *wire.ServerMessage) {
 }
 
 func (s *Socket) closeWithError(socketError *wire.SocketError) {
+	s.sendError(socketError)
+	s.Close()
+}
+
+func (s *Socket) sendError(socketError *wire.SocketError) {
 	if socketError.Code == wire.ErrorCode_NODE_OVERLOADED {
 		s.gateway.stats.OverloadErrors++
 	} else {
@@ -290,7 +312,6 @@ func (s *Socket) closeWithError(socketError *wire.SocketError) {
 		message.Welcome = s.takeUnsentWelcome() // Another node may accept the peer.
 	}
 	s.sendMessage(message)
-	s.Close()
 }
 
 func (s *Socket) refuseService(minDelay time.Duration, message string) {

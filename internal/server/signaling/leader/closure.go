@@ -26,7 +26,8 @@ func (s *session) selectClosureCommand(now time.Time) *registry.Command {
 		}
 		closure := &registry.SetClosure{Role: roles[index], InstanceId: stored.Peer.Instance.Id}
 		if p.hasClosedSocket {
-			closure.ClosedAtMs = max(s.shard.config.Clock.GetWallTime().Add(p.closedAt.Sub(now)).UnixMilli(), 1)
+			closedAtMs, _ := s.shard.convertToRegistryMs(p.closedAt)
+			closure.ClosedAtMs = max(closedAtMs, 1)
 		}
 		return &registry.Command{SetClosure: closure}
 	}
@@ -36,8 +37,8 @@ func (s *session) selectClosureCommand(now time.Time) *registry.Command {
 func (s *session) loadClosures(now time.Time) {
 	for index, stored := range [...]*registry.Participant{s.state.Field, s.state.Expert} {
 		if stored.GetClosedAtMs() != 0 {
-			age := max(s.shard.config.Clock.GetWallTime().Sub(time.UnixMilli(stored.ClosedAtMs)), 0)
-			s.peers[index] = peer{instanceID: stored.Peer.Instance.Id, hasClosedSocket: true, closedAt: now.Add(-age)}
+			closedAt := s.shard.convertRegistryTime(stored.ClosedAtMs, now)
+			s.peers[index] = peer{instanceID: stored.Peer.Instance.Id, hasClosedSocket: true, closedAt: closedAt}
 		}
 	}
 }

@@ -109,6 +109,8 @@ type Config struct {
 	Network    nodewire.Network
 	Relays     Relays
 	Clock      nodewire.Clock
+	// SharedClock is also the gateway's. It may be nil.
+	SharedClock *nodewire.SharedClock
 	// MayHaveLostCommits is set after a restore, and with [core.Options.AssumeDiskIntact].
 	MayHaveLostCommits bool
 	// HasRegion is true if a majority may be in another region.

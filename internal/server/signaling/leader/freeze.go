@@ -15,11 +15,40 @@ import (
 // sender would have replaced the socket by then. A greater difference between the clocks is an error of one.
 const maxTransit = time.Minute
 
-// convertPeerTime returns the instant of timeMs, a Unix time in a message that arrived at arrivedAt.
+// sharedClockFormat is the first registry format that dates freezes by the shared clock.
+const sharedClockFormat = 4
+
+// readRegistryClock returns the time by which the registry dates freezes, and the wall clock's lead over it.
+func (s *shard) readRegistryClock() (registryTime time.Time, offsetMs int64) {
+	if s.leader.formatVersion < sharedClockFormat {
+		return s.config.Clock.GetWallTime(), 0
+	}
+	return s.readSharedClock()
+}
+
+func (s *shard) readSharedClock() (sharedTime time.Time, offsetMs int64) {
+	wallTime := s.config.Clock.GetWallTime()
+	offsetMs, _ = s.config.SharedClock.GetOffsetMs()
+	return wallTime.Add(-time.Duration(offsetMs) * time.Millisecond), offsetMs
+}
+
+// convertRegistryTime returns the instant of timeMs, a result of convertToRegistryMs. It is now at the latest.
+func (s *shard) convertRegistryTime(timeMs int64, now time.Time) time.Time {
+	registryTime, _ := s.readRegistryClock()
+	return now.Add(-max(registryTime.Sub(time.UnixMilli(timeMs)), 0))
+}
+
+// convertToRegistryMs returns the date of instant, and wire.Freeze.ClockOffsetMs for it.
+func (s *shard) convertToRegistryMs(instant time.Time) (timeMs, offsetMs int64) {
+	registryTime, offsetMs := s.readRegistryClock()
+	return registryTime.Add(instant.Sub(s.config.Clock.Now())).UnixMilli(), offsetMs
+}
+
+// convertPeerTime returns the instant of timeMs, a time on the shared clock in a message that arrived at arrivedAt.
 // It is zero if timeMs is 0, or if it is too far from arrivedAt for clocks that agree.
 func (s *session) convertPeerTime(timeMs int64, arrivedAt time.Time) time.Time {
-	clock := s.shard.config.Clock
-	age := clock.GetWallTime().Add(arrivedAt.Sub(clock.Now())).Sub(time.UnixMilli(timeMs))
+	sharedTime, _ := s.shard.readSharedClock()
+	age := sharedTime.Add(arrivedAt.Sub(s.shard.config.Clock.Now())).Sub(time.UnixMilli(timeMs))
 	if age < -wire.MinFreezeDuration || age > maxTransit {
 		return time.Time{}
 	}
@@ -106,7 +135,7 @@ func (s *session) addToTrend(freeze *wire.Freeze) {
 		names[nodewire.FreezeDimension_BY_SOURCE] = strings.ToLower(freeze.Source.String())
 	}
 	s.shard.leader.freezeTrend.AddFreeze(s.shard.config.Clock.GetWallTime(), freezetrend.Freeze{
-		SessionID: s.state.Id, StartedAt: time.UnixMilli(freeze.StartedAtMs), DurationMs: freeze.DurationMs, Names: names,
+		SessionID: s.state.Id, StartedAt: time.UnixMilli(freeze.GetWallStartMs()), DurationMs: freeze.DurationMs, Names: names,
 	})
 }
 

@@ -63,17 +63,17 @@ func (p *pictureState) setMovedAt(instant time.Time) {
 func (s *session) loadPicture(now time.Time) {
 	p := &s.picture
 	p.generation = s.state.GetPeer(wire.Role_EXPERT).GetGeneration()
-	convertStart := func(stored *wire.Freeze) time.Time {
-		return now.Add(-max(s.shard.config.Clock.GetWallTime().Sub(time.UnixMilli(stored.StartedAtMs)), 0))
-	}
 	if stored := s.state.Freezes.GetLastPicture(); stored != nil {
-		p.movedAt = convertStart(stored)
+		p.movedAt = s.shard.convertRegistryTime(stored.StartedAtMs, now)
 		if p.last = loadLastPicture(p.movedAt, stored.StartErrorMs); stored.EndedBy == wire.FreezeEnd_EXPERT_LEFT {
 			p.movedAt, p.leftAt = time.Time{}, p.movedAt
+		} else if stored.GetStartErrorMs() > 0 && now.Sub(p.last.stoppedAt) > wire.HealthLease {
+			// The replaced program may have rejoined, and sent pictures while the shard had no leader.
+			p.last.stoppedAt = time.Time{}
 		}
 	}
 	if open := s.state.Freezes.GetOpen(); open != nil && !s.state.HasEnded() {
-		p.movedAt = convertStart(open)
+		p.movedAt = s.shard.convertRegistryTime(open.StartedAtMs, now)
 		p.frozenAt = selectEarlier(p.movedAt.Add(nodewire.ToDuration(open.DurationMs)), now)
 		p.cause, p.source, p.route, p.spansRestart = open.Cause, open.Source, open.RouteBefore, open.SpansRestart
 		p.committedDuration, p.followsAbsence = nodewire.ToDuration(open.DurationMs), open.IsStartUnknown
@@ -220,10 +220,11 @@ func (s *session) hasExpertLeft(now time.Time) bool {
 // buildEstimate returns the freeze from the last movement of the picture until end.
 func (s *session) buildEstimate(end time.Time, endedBy wire.FreezeEnd) *wire.Freeze {
 	p, clock := &s.picture, s.shard.config.Clock
+	startedAtMs, offsetMs := s.shard.convertToRegistryMs(p.movedAt)
 	estimate := &wire.Freeze{
-		StartedAtMs: clock.GetWallTime().Add(p.movedAt.Sub(clock.Now())).UnixMilli(),
-		DurationMs:  nodewire.ToMilliseconds(end.Sub(p.movedAt)),
-		Cause:       p.cause, Source: p.source, RouteBefore: p.route, EndedBy: endedBy,
+		StartedAtMs: startedAtMs, ClockOffsetMs: offsetMs,
+		DurationMs: nodewire.ToMilliseconds(end.Sub(p.movedAt)),
+		Cause:      p.cause, Source: p.source, RouteBefore: p.route, EndedBy: endedBy,
 		Estimated: true, SpansRestart: p.spansRestart, IsStartUnknown: p.followsAbsence,
 		Unfinished: endedBy == wire.FreezeEnd_CALL_ENDED || endedBy == wire.FreezeEnd_EXPERT_LEFT,
 	}
@@ -253,6 +254,8 @@ func (s *session) estimateOpenFreeze() *wire.Freeze {
 	p, expert, now := &s.picture, s.getPeer(wire.Role_EXPERT), s.shard.config.Clock.Now()
 	var estimate *wire.Freeze
 	switch {
+	case s.getPeer(wire.Role_FIELD).report.GetHasLeftWithoutFreeze() && s.isExpertSilent(now) && !p.spansRestart:
+		return nil
 	case p.isFrozen() && expert.hasClosedSocket:
 		estimate = s.buildEstimate(p.frozenAt, wire.FreezeEnd_NO_FREEZE_END)
 	case p.isFrozen():

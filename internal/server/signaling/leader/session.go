@@ -58,7 +58,7 @@ type session struct {
 	announcedStatus wire.Status
 	// loadedAt is when this leader took over the session.
 	loadedAt time.Time
-	// createdAt is the session's creation, by the wall clock at loadedAt.
+	// createdAt is the session's creation, by the shared clock at loadedAt.
 	createdAt      time.Time
 	estimateBudget budget
 	// healthyAt is the last time at which both peers were known to be healthy or paused.
@@ -70,7 +70,7 @@ func (s *shard) addSession(state *registry.Session, now time.Time) *session {
 	added := &session{
 		shard: s, state: state, publishedVersion: state.Version, publishedFreezeCount: state.Freezes.GetCount(),
 		loadedAt: now, healthyAt: now,
-		createdAt: now.Add(-max(s.config.Clock.GetWallTime().Sub(time.UnixMilli(state.CreatedAtMs)), 0)),
+		createdAt: s.convertRegistryTime(state.CreatedAtMs-state.Freezes.GetCreatedClockOffsetMs(), now),
 	}
 	added.timer.Item, added.leaseTimer.Item = added, added
 	added.loadClosures(now)

@@ -97,7 +97,8 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 		done(registry.Result{}, core.ErrOverloaded)
 		return
 	}
-	command.TimeMs = s.config.Clock.GetWallTime().UnixMilli()
+	registryTime, offsetMs := s.readRegistryClock()
+	command.TimeMs, command.ClockOffsetMs = registryTime.UnixMilli()+offsetMs, offsetMs
 	command.RecordEvents, command.FormatVersion = s.config.RecordEvents, s.leader.formatVersion
 	s.sessions[command.SessionId].attachFreezeEstimate(command)
 	sessionID, encoded := command.SessionId, command.Encode()

@@ -351,7 +351,9 @@ type GatewayMessage struct {
 	// With stats_call_id: asks for the freezes of this many minutes instead of the counters.
 	FreezeMinuteCount uint32 `protobuf:"varint,10,opt,name=freeze_minute_count,json=freezeMinuteCount,proto3" json:"freezeMinuteCount,omitempty"`
 	// The sockets that the sessions of the sender's shards have or await.
-	SocketDemand *uint64 `protobuf:"varint,11,opt,name=socket_demand,json=socketDemand,proto3,oneof" json:"socketDemand,omitempty"`
+	SocketDemand  *uint64              `protobuf:"varint,11,opt,name=socket_demand,json=socketDemand,proto3,oneof" json:"socketDemand,omitempty"`
+	SharedClock   *SharedClockReading  `protobuf:"bytes,30,opt,name=shared_clock,json=sharedClock,proto3" json:"sharedClock,omitempty"`
+	DeviceChoices *DeviceChoicesNotice `protobuf:"bytes,31,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
 	// As in LeaderMessage.
 	Incarnation uint64 `protobuf:"fixed64,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 }
@@ -411,11 +413,80 @@ func (x *GatewayMessage) GetSocketDemand() uint64 {
 	return 0
 }
 
+func (x *GatewayMessage) GetSharedClock() *SharedClockReading {
+	if x != nil {
+		return x.SharedClock
+	}
+	return nil
+}
+
+func (x *GatewayMessage) GetDeviceChoices() *DeviceChoicesNotice {
+	if x != nil {
+		return x.DeviceChoices
+	}
+	return nil
+}
+
 func (x *GatewayMessage) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
+}
+
+// The sender's SharedClock, whose time is the sum of the fields.
+type SharedClockReading struct {
+	unknownFields []byte
+	// The Unix time at which the clock began, on the wall clock of the node that began it.
+	OriginMs int64 `protobuf:"varint,1,opt,name=origin_ms,json=originMs,proto3" json:"originMs,omitempty"`
+	AgeMs    int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"ageMs,omitempty"`
+}
+
+func (x *SharedClockReading) Reset() {
+	*x = SharedClockReading{}
+}
+
+func (*SharedClockReading) ProtoMessage() {}
+
+func (x *SharedClockReading) GetOriginMs() int64 {
+	if x != nil {
+		return x.OriginMs
+	}
+	return 0
+}
+
+func (x *SharedClockReading) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+// For every socket of the session.
+type DeviceChoicesNotice struct {
+	unknownFields []byte
+	SessionId     string              `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
+	Choices       *wire.DeviceChoices `protobuf:"bytes,2,opt,name=choices,proto3" json:"choices,omitempty"`
+}
+
+func (x *DeviceChoicesNotice) Reset() {
+	*x = DeviceChoicesNotice{}
+}
+
+func (*DeviceChoicesNotice) ProtoMessage() {}
+
+func (x *DeviceChoicesNotice) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *DeviceChoicesNotice) GetChoices() *wire.DeviceChoices {
+	if x != nil {
+		return x.Choices
+	}
+	return nil
 }
 
 // An authenticated socket. Every forward repeats it, so a new leader needs no handshake.
@@ -2069,6 +2140,8 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 	r.SetDraining = protobuf_go_lite.ClonePtr(m.SetDraining)
 	r.Guard = protobuf_go_lite.CloneVTValue(m.Guard)
 	r.SocketDemand = protobuf_go_lite.ClonePtr(m.SocketDemand)
+	r.SharedClock = protobuf_go_lite.CloneVTValue(m.SharedClock)
+	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2076,6 +2149,40 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 }
 
 func (m *GatewayMessage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *SharedClockReading) CloneVT() *SharedClockReading {
+	if m == nil {
+		return (*SharedClockReading)(nil)
+	}
+	r := new(SharedClockReading)
+	r.OriginMs = m.OriginMs
+	r.AgeMs = m.AgeMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *SharedClockReading) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *DeviceChoicesNotice) CloneVT() *DeviceChoicesNotice {
+	if m == nil {
+		return (*DeviceChoicesNotice)(nil)
+	}
+	r := new(DeviceChoicesNotice)
+	r.SessionId = m.SessionId
+	r.Choices = protobuf_go_lite.CloneVTValue(m.Choices)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *DeviceChoicesNotice) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2741,11 +2848,61 @@ func (this *GatewayMessage) EqualVT(that *GatewayMessage) bool {
 	if this.Incarnation != that.Incarnation {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.SharedClock, that.SharedClock) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *GatewayMessage) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*GatewayMessage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SharedClockReading) EqualVT(that *SharedClockReading) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.OriginMs != that.OriginMs {
+		return false
+	}
+	if this.AgeMs != that.AgeMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SharedClockReading) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*SharedClockReading)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DeviceChoicesNotice) EqualVT(that *DeviceChoicesNotice) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SessionId != that.SessionId {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Choices, that.Choices) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DeviceChoicesNotice) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*DeviceChoicesNotice)
 	if !ok {
 		return false
 	}
@@ -3881,6 +4038,30 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.DeviceChoices != nil {
+		size, err := m.DeviceChoices.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.SharedClock != nil {
+		size, err := m.SharedClock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.Incarnation != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Incarnation))
 		i--
@@ -3933,6 +4114,95 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SharedClockReading) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SharedClockReading) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SharedClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.AgeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AgeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.OriginMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OriginMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DeviceChoicesNotice) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DeviceChoicesNotice) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeviceChoicesNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Choices != nil {
+		size, err := m.Choices.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.SessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SessionId)
 		i--
 		dAtA[i] = 0xa
 	}
@@ -5807,6 +6077,41 @@ func (m *GatewayMessage) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeMinuteCount)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.SocketDemand)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
+	if m.SharedClock != nil {
+		l = m.SharedClock.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.DeviceChoices != nil {
+		l = m.DeviceChoices.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SharedClockReading) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OriginMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.AgeMs)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DeviceChoicesNotice) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SessionId)
+	if m.Choices != nil {
+		l = m.Choices.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6903,6 +7208,163 @@ func (m *GatewayMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Incarnation = uint64(_v64)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedClock", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.SharedClock == nil {
+				m.SharedClock = &SharedClockReading{}
+			}
+			if err := m.SharedClock.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceChoices", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.DeviceChoices == nil {
+				m.DeviceChoices = &DeviceChoicesNotice{}
+			}
+			if err := m.DeviceChoices.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SharedClockReading) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SharedClockReading: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SharedClockReading: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginMs", wireType)
+			}
+			m.OriginMs = 0
+			m.OriginMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
+			}
+			m.AgeMs = 0
+			m.AgeMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DeviceChoicesNotice) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DeviceChoicesNotice: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DeviceChoicesNotice: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SessionId = v
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Choices", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Choices == nil {
+				m.Choices = &wire.DeviceChoices{}
+			}
+			if err := m.Choices.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -61,6 +61,10 @@ func (r *Router) HandleGatewayMessage(from mesh.NodeID, payload []byte) {
 	case err != nil:
 		r.Logger.Warn("malformed gateway message", "from", from, "error", err)
 	case r.isForeign(message.Incarnation) && !isStatsMessage(message):
+	case message.SharedClock != nil:
+		r.CallGateway(func() { r.Gateway.HandleClockReading(message.SharedClock) })
+	case message.DeviceChoices != nil:
+		r.CallGateway(func() { r.Gateway.HandleDeviceChoices(message.DeviceChoices) })
 	case message.Delivery != nil:
 		r.CallGateway(func() { r.Gateway.HandleDelivery(from, message.Delivery) })
 	default:
