@@ -25,3 +25,6 @@ not counted up to 0.5 s a hop.
 
 **Tests.** `TestFileStallOverTwoSatelliteHopsIsNoticedWithinTheDeadline`, `TestServerHealthEndsWithinALeaseOfTheLastEvidence` and
 `TestLeaseOfASatelliteCallSurvivesALostReport` in `internal/harness/simulation`.
+
+**Listings.** An independent model tester found that listings and counts still kept a dead call `healthy` for up to 5.9 s. After a renewal, the lease's timer ignored the age of the evidence,
+and reading the session by its ID hid that. `TestLeaseOfARenewalExpiresWithoutARead` shows it. The fix costs nothing.

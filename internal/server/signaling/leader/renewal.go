@@ -74,7 +74,7 @@ func (s *session) isWorking() bool {
 // expireLeases reconciles the sessions whose lease has not been renewed.
 func (s *shard) expireLeases(now time.Time) {
 	for _, session := range s.leaseTimers.PopDue(now) {
-		expiry := selectEarlier(session.peers[0].reportedAt, session.peers[1].reportedAt).Add(wire.HealthLease)
+		expiry := session.getOlderLeaseStart().Add(wire.HealthLease)
 		if now.Before(expiry) {
 			s.leaseTimers.Schedule(&session.leaseTimer, expiry)
 		} else {

@@ -44,3 +44,18 @@ func TestRenewalAfterALostReportDoesNotExtendHealth(t *testing.T) {
 	f.advanceTime(wire.ReportInterval + 3*TickInterval)
 	require.Equal(t, wire.Status_DEGRADED, field.getServerStatus())
 }
+
+// Reading a session reconciles it, so only its events and the counts show a late expiry.
+func TestLeaseOfARenewalExpiresWithoutARead(t *testing.T) {
+	const evidenceAge = 1500 * time.Millisecond
+	f := newFixture(t, Policy{})
+	field, _ := f.joinSession()
+	field.isSilent = true
+	f.advanceTime(wire.ReportInterval + time.Second)
+	field.sendMessage(&wire.ClientMessage{Report: field.report, EvidenceAgeMs: uint32(evidenceAge.Milliseconds())})
+	f.advanceTime(wire.HealthLease - evidenceAge - TickInterval)
+	require.Empty(t, f.events)
+	f.advanceTime(3 * TickInterval)
+	require.Len(t, f.events, 1)
+	require.Equal(t, wire.Status_RECOVERING, f.events[0].Status)
+}
