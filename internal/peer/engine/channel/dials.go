@@ -15,6 +15,8 @@ const (
 	// idleDialFactor stretches the gaps of a peer that a node has shed and that needs none. Without a
 	// registry, nodes shed every socket, and each dial that succeeds is one more TLS handshake for them.
 	idleDialFactor = 4
+	// minSheddingRetryAfter is the least retry-after of an overloaded node. A node that only drains asks for less.
+	minSheddingRetryAfter = 500 * time.Millisecond
 	// discoveryDialCount dials take about 12 s, so a short outage makes no request to the application.
 	discoveryDialCount = 20
 	// refusedDialDelay is the gap after a dial that failed outright, while other nodes are untried.
@@ -41,6 +43,8 @@ type dialState struct {
 	count int
 	// idleNextAt postpones nextAt while isIdleAfterShedding.
 	nextAt, idleNextAt time.Duration
+	// lastStartedAt is the start of the newest dial that set them.
+	lastStartedAt time.Duration
 }
 
 // dialIfDue returns when the next dial is due.
@@ -74,13 +78,16 @@ func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 		interval = slowDialInterval
 	}
 	gap := interval/2 + time.Duration(c.random.Int64N(int64(interval)))
-	d.nextAt, d.idleNextAt = now+gap, now+idleDialFactor*gap
+	d.lastStartedAt, d.nextAt, d.idleNextAt = now, now+gap, now+idleDialFactor*gap
 	return d.nextAt
 }
 
 // isIdleAfterShedding reports whether the last socket ended with NODE_OVERLOADED, and nothing waits for the next.
+// A dial that reached no node does not count while other nodes are untried, because the server's health lease is running out.
 func (c *Channel) isIdleAfterShedding() bool {
-	return c.socket.wasShed && c.media.state.isFlowing() && len(c.requests) == 0
+	isSkippingNode := c.socket.openedAt < c.dials.lastStartedAt && c.dials.count < len(c.nodes.urls)
+	return c.socket.wasShed && c.refusals.retryAt-c.heardAt >= minSheddingRetryAfter && !isSkippingNode &&
+		c.media.state.isFlowing() && len(c.requests) == 0
 }
 
 // isLongDialDue spares a sole URL that has worked for the first half minute: a browser connects to one

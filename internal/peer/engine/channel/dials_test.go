@@ -92,7 +92,7 @@ func TestFailureNamesEachCauseOnceUntilANodeAnswers(t *testing.T) {
 func newShedFixture() *fixture {
 	f := newFixture()
 	f.SetMedia(f.now, channel.MediaFlowing, "wifi")
-	f.HandleMessage(f.now, 1, &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED}})
+	f.HandleMessage(f.now, 1, &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED, RetryAfterMs: 500}})
 	return f
 }
 
