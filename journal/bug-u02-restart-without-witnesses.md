@@ -1,4 +1,4 @@
-# A third node cannot reboot while two are down (open)
+# A third node cannot start while two are down (open after a power loss)
 
 **Found by** an independent model tester.
 
@@ -6,11 +6,11 @@
 
 **Cause.** A starting replica needs three of the other four as witnesses, because its own disk may be an older copy.
 
-**Fix.** After a reboot of the machine, none is possible while a rolled-back disk must be harmless.
+**Fix.** After a power loss or a crash of the machine, none is possible while a rolled-back disk must be harmless.
 Let A and B be down, C restart, and D and E run. In one execution C's
 disk is current. In another, A, B and C committed a write that D and E missed, and C's disk was then replaced by the copy from the first
 execution. C, D and E have the same state and get the same messages in both, so they must act alike, and starting loses a commit in the
-second. A marker of a clean stop does not help, since it is copied with the disk. It would take a counter outside the disk, or commits on
+second. A marker of a clean stop on the disk alone does not help, since it is copied with the disk. It would take a counter outside the disk, or commits on
 four replicas, which would stop the shard whenever two nodes are down.
 
 The operator knows whether the disk is current, and says so with `--assume-disk-intact`.
@@ -39,4 +39,22 @@ now exempts one that resumes its generation.
 stored one. Resuming with the new one would be unsafe, since a second process with that ID may have completed a lower generation meanwhile. A current disk now keeps its generation through the
 whole protocol; `TestProcessResumesAfterAnInterruptedFence` shows it.
 
-**Left to try.** An independent review by a model noted that the argument above does not cover a planned reboot. A stopping node could leave its marker with the running peers.
+## A planned reboot (fixed)
+
+An independent review by a model noted that the argument above does not cover a graceful stop, since the memory of the running peers is outside the disk too.
+
+**Fix.** A stopping node ends its replicas, gets a random token from each running voter, and stores the tokens as its last write. An issuer's replica keeps its token in memory,
+binds it to the first process that presents it, and drops it at the fence of any other. A start whose tokens are all confirmed takes that bare majority as its quorum, and otherwise follows
+the restart protocol, with a new generation and a copy. Issuers and the stopped node are a majority, so every other quorum includes an issuer, unless the configuration has changed; then the tokens do not count.
+
+Simpler designs lose commits:
+
+- Any two confirmations. The first start could use nodes 1 and 2, and a copy of its disk nodes 4 and 5.
+- A token that the stopping node draws and sends. A delayed copy of that message would make it valid again after a later start.
+- Leaving the restart of a process as it was. It could resume with the two nodes that are no issuers, and leave the tokens valid. It now needs the answer of one issuer.
+
+**Cost.** A graceful stop takes a round trip and a sync longer, or up to 0.5 s if a voter has just fallen silent, and at most 2 s on a stalled disk. The tokens fail if an issuer restarts during the reboot. After a graceful stop, a process does not
+resume with only nodes that were unreachable at that stop.
+
+**Tests.** `TestThirdNodeRebootsWhileTwoAreDown`, `TestRegionRebootsWhileANodeOfAnotherIsDown`, `TestCopyOfAGracefullyStoppedDiskStartsOnlyOnce`,
+`TestStoppedProcessDoesNotResumeAfterItsCopyHasStarted` and `TestRandomGracefulStopsLoseNoCommit`, which passed 600 seeds.
