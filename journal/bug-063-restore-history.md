@@ -14,6 +14,9 @@ again.
 as degraded before the disks were lost, and one was not. The restored state is the same for both, and no peer can tell them apart. Either
 one gets a repeated event, or the other is never reported as degraded. A dead call must be reported, so the event repeats.
 
+We also considered an event ID made from the session and its count of status events, so that the repetition is a duplicate which receivers drop. But if the lost
+history had both `degraded` and `recovered`, the next real outage would get the ID of the first, and go unreported. An extra `recovered` before it would only repeat that event instead.
+
 **Cost.** A freeze that was open in the backup is lost if its expert never returns.
 
 **Tests.** `TestRestoredRegistryGivesAnAttemptNoSecondOutcome`, `TestFreezeThatWasOpenInABackupIsNotContinued`.
