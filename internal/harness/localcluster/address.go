@@ -72,7 +72,7 @@ func listLoopbackAddresses(count int) []netip.Addr {
 // lockPortBlock listens on base or, if its port is 0, on the first port of a free block.
 func lockPortBlock(base netip.AddrPort) (net.Listener, error) {
 	if base.Port() != 0 {
-		// A child process that is being started holds copies of closed listeners until its exec.
+		// Except on Linux, a child process that is being started holds copies of closed listeners until its exec.
 		for deadline := time.Now().Add(time.Second); ; time.Sleep(10 * time.Millisecond) {
 			if listener, err := net.Listen("tcp", base.String()); err == nil || time.Now().After(deadline) {
 				return listener, err
@@ -83,7 +83,7 @@ func lockPortBlock(base netip.AddrPort) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	portblock.CloseAll(listeners[1:])
+	portblock.ReleasePorts(listeners[1:]...)
 	return listeners[0], nil
 }
 

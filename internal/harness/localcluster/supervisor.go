@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/portblock"
 	"github.com/galewright/galewright/internal/harness/subprocess"
 )
 
@@ -37,7 +38,7 @@ func Supervise(conn io.ReadWriteCloser, host HostConfig) {
 	subprocess.Serve(conn, service)
 	_ = service.Kill(subprocess.Empty{}, nil) // Kill cannot fail.
 	if service.portLock != nil {
-		service.portLock.Close()
+		portblock.ReleasePorts(service.portLock)
 	}
 }
 

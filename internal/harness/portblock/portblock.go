@@ -62,3 +62,12 @@ func CloseAll(listeners []net.Listener) {
 		listener.Close()
 	}
 }
+
+// ReleasePorts closes TCP listeners on which nothing calls Accept. On Linux, their ports are free at once, even
+// while a child process that another goroutine is starting holds copies of the descriptors until its exec.
+func ReleasePorts(listeners ...net.Listener) {
+	for _, listener := range listeners {
+		shutDownSocket(listener.(*net.TCPListener))
+	}
+	CloseAll(listeners)
+}

@@ -27,7 +27,7 @@ func Listen(t testing.TB) net.Listener {
 func ReserveAddress(t testing.TB) string {
 	t.Helper()
 	listener := Listen(t)
-	require.NoError(t, listener.Close())
+	portblock.ReleasePorts(listener)
 	return listener.Addr().String()
 }
 
