@@ -48,6 +48,8 @@ type delayFilter struct {
 	noise, change time.Duration
 	// returnNoise is the mean change of returnDelay, the delay of a report. The route's own traffic cannot cause it.
 	returnNoise, returnDelay time.Duration
+	// packetTime is how long a steady link takes for a full packet, or 0.
+	packetTime time.Duration
 }
 
 func (f *delayFilter) addDelay(now, delay time.Duration) {
@@ -102,7 +104,9 @@ func (f *delayFilter) getReturnQueue() time.Duration {
 
 // getJitter returns the delay above the base that packets have without any queue.
 func (f *delayFilter) getJitter() time.Duration {
-	return scaleDuration(min(f.returnNoise, 2*f.noise), jitterGain)
+	// On a narrow link, the wait for one packet is noise in both directions. As jitter, it would hide a full queue.
+	packetNoise := max(f.packetTime-tuned.visibleQueue, 0)
+	return scaleDuration(max(min(f.returnNoise, 2*f.noise)-packetNoise, 0), jitterGain)
 }
 
 // getExcessQueue returns the standing queue that jitter does not explain. It may be negative.

@@ -255,6 +255,9 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 		e.spacing.addPacket(now, packet, jitter, e.deliveryRate)
 	}
 	e.deliveryRate, e.capacity = e.meter.getRates(0, e.limit)
+	if e.delay.packetTime = 0; !e.spacing.isIntermittent {
+		e.delay.packetTime = GetSendDuration(packetSize, e.spacing.backlogged.getLinkRate())
+	}
 }
 
 func (e *Estimator) getLoopDelay() time.Duration {

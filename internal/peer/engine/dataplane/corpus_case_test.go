@@ -9,7 +9,6 @@ import (
 	"github.com/galewright/galewright/internal/harness/linkmodel"
 	"github.com/galewright/galewright/internal/harness/loadtest/trace"
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
-	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -93,12 +92,7 @@ func (c corpusCase) startSessions(s *simulation, uplinks []*uplink) []*session {
 		if c.hasSpeech {
 			started.startMicrophones()
 		}
-		s.ScheduleEvery(control.HeartbeatInterval, func() {
-			for _, peer := range started.listPeers() {
-				peer.plane.RequestControl()
-				peer.pollPlane()
-			}
-		})
+		started.startHeartbeats()
 		sessions[index] = started
 	}
 	return sessions

@@ -131,21 +131,26 @@ func (p *peer) getSignalingDelay() time.Duration {
 func (p *peer) openRoutes() {
 	p.plane.SetPaths(p.getTime(), p.session.paths)
 	for _, path := range p.session.paths {
-		for index, uplink := range p.session.uplinks {
-			link := uplink.up.GetProperties()
-			route := transport.Route{
-				ID: transport.RouteID(index + 1), Uplink: "office", Protocol: transport.UDP, Overhead: headerSize,
-				RoundTrip: 2*link.Delay + link.Jitter + uplink.up.GetQueueDelay(),
-			}
-			if p.role == wire.Role_FIELD {
-				route.Uplink, route.Cost = fmt.Sprint("uplink", index), uplink.cost
-			}
-			if p.role == wire.Role_FIELD && uplink.stream != nil {
-				route.Protocol = transport.TCP
-			}
-			p.plane.HandleRouteOpen(p.getTime(), wire.PathID(path.Id), route)
+		for index := range p.session.uplinks {
+			p.plane.HandleRouteOpen(p.getTime(), wire.PathID(path.Id), p.describeRoute(index))
 		}
 	}
+}
+
+func (p *peer) describeRoute(uplinkIndex int) transport.Route {
+	uplink := p.session.uplinks[uplinkIndex]
+	link := uplink.up.GetProperties()
+	route := transport.Route{
+		ID: transport.RouteID(uplinkIndex + 1), Uplink: "office", Protocol: transport.UDP, Overhead: headerSize,
+		RoundTrip: 2*link.Delay + link.Jitter + uplink.up.GetQueueDelay(),
+	}
+	if p.role == wire.Role_FIELD {
+		route.Uplink, route.Cost = fmt.Sprint("uplink", uplinkIndex), uplink.cost
+	}
+	if p.role == wire.Role_FIELD && uplink.stream != nil {
+		route.Protocol = transport.TCP
+	}
+	return route
 }
 
 func (p *peer) adoptEpoch(epoch wire.Epoch) {
@@ -186,6 +191,9 @@ func (p *peer) pollPlane() {
 				p.datagramSent(transmission.Route, datagram)
 			}
 		}
+	}
+	if len(output.StreamRequests) > 0 && p.session.fallbacks != nil {
+		p.session.fallbacks.requestStreams(p.role)
 	}
 	for _, frame := range output.Frames {
 		p.session.camera.decodeFrame(frame.Frame)
@@ -239,7 +247,13 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 	if p.corruptPacket != nil {
 		body = p.corruptPacket(body)
 	}
-	receiver, uplink := p.other, p.session.uplinks[key.Route-1]
+	receiver, uplink := p.other, p.session.uplinks[0]
+	var stream *tcpEnd
+	if fallbacks := p.session.fallbacks; fallbacks != nil {
+		stream = fallbacks.routeEnds[key][p.role]
+	} else {
+		uplink = p.session.uplinks[key.Route-1]
+	}
 	deliver := receiver.host.wrapHandler(func() {
 		if len(control) > 0 {
 			receiver.plane.SetRemoteFeatures(wire.SupportedFeatures)
@@ -255,6 +269,8 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		receiver.pollPlane()
 	})
 	switch class := directTraffic << ((key.Path + 1) % 2); {
+	case stream != nil:
+		stream.writeDatagram(size, deliver)
 	case p.role == wire.Role_EXPERT && class == relayTraffic && uplink.returnRelay != nil:
 		uplink.returnRelay.SendInFlow(p, class, size, func() { uplink.down.SendInClass(class, size, deliver) })
 	case p.role == wire.Role_EXPERT:

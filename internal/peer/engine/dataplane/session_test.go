@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -27,6 +28,8 @@ type session struct {
 	// baseDelay is the least one-way delay of the uplinks at the start.
 	baseDelay time.Duration
 	camera    *camera
+	// fallbacks, if set, adds routes over TCP and TLS.
+	fallbacks *fallbackModel
 	// timelySpeechTimes lists the arrivals of the timely packets of startMicrophones at the expert.
 	timelySpeechTimes []time.Duration
 	// hasCorruption permits malformed packets and damaged frames.
@@ -59,11 +62,24 @@ func (s *session) restartPaths() {
 		{Id: s.pathCount + 1, Kind: wire.PathKind_DIRECT, InUse: true},
 		{Id: s.pathCount + 2, Kind: wire.PathKind_RELAY, StartRate: uint64(mbps), MaxRate: uint64(50 * mbps)},
 	}
+	if s.isRelayed {
+		s.paths[0] = s.paths[1].CloneVT()
+		s.paths[0].Id, s.paths[0].InUse = s.pathCount+1, true
+	}
 	s.pathCount += 2
 	for _, peer := range s.listPeers() {
 		peer.openRoutes()
 	}
 	s.advanceEpoch()
+}
+
+func (s *session) startHeartbeats() {
+	s.ScheduleEvery(control.HeartbeatInterval, func() {
+		for _, peer := range s.listPeers() {
+			peer.plane.RequestControl()
+			peer.pollPlane()
+		}
+	})
 }
 
 func (s *session) advanceEpoch() {

@@ -10,8 +10,9 @@ import (
 const (
 	narrowRate  = throttledRate / 2
 	narrowDelay = 2 * overdueTimeout
-	// maxSlowLinkRate allows for the error of a slow link's measured rate.
-	maxSlowLinkRate = 4 * throttledRate
+	// linkRateErrorGain allows for the error of a slow link's measured rate.
+	linkRateErrorGain = 4
+	maxSlowLinkRate   = linkRateErrorGain * throttledRate
 )
 
 // getLoadedRoundTrip includes the queue, which a link that has never been empty also hides in its round trip.

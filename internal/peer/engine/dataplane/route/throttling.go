@@ -82,8 +82,15 @@ func (r *Route) isThrottled() bool {
 	isGranted := r.path.MaxRate == 0 || r.path.MaxRate > 2*throttledRate
 	// Speech alone lowers the rate only on a link that the handshakes of streams would fill for seconds.
 	needsRate := r.bulkUntil > r.sentAt
-	return !r.isIdle &&
-		(lossRatio > maxInheritedLoss || isGranted && needsRate && r.Estimator.GetRate()*(1-lossRatio) < throttledRate)
+	isRateLow := r.Estimator.GetRate()*(1-lossRatio) < throttledRate && !r.isLimitedByLink()
+	return !r.isIdle && (lossRatio > maxInheritedLoss || isGranted && needsRate && isRateLow)
+}
+
+// isLimitedByLink reports whether the spacing of bursts explains the rate of a UDP route, and the link can carry a picture.
+// A policer passes bursts much faster. A stream on the same link would only freeze the picture with each overflow.
+func (r *Route) isLimitedByLink() bool {
+	linkRate := r.Estimator.GetLinkRate()
+	return !r.IsStream() && linkRate >= narrowRate && linkRate < linkRateErrorGain*r.Estimator.GetRate()
 }
 
 // isPoliced reports whether the uplink of a UDP route has lost packets without a queue from its first
@@ -91,7 +98,7 @@ func (r *Route) isThrottled() bool {
 func (r *Route) isPoliced() bool {
 	trial := &r.uplink.trial
 	return trial.deliveredTime < throttlingTimeout && trial.duration == 0 && !r.IsStream() &&
-		r.uplink.loss.GetRatio(0) > maxInheritedLoss &&
+		r.uplink.loss.GetRatio(0) > maxInheritedLoss && !r.isLimitedByLink() &&
 		r.Estimator.GetStandingQueue() < overdueTimeout && r.Estimator.GetRoundTrip() <= lateRoundTrip
 }
 
