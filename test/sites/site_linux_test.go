@@ -151,6 +151,10 @@ func (m *machine) addUplink(options uplinkOptions) *uplink {
 		}"`, variables, resolverIPv4)
 	u.setFirewall(options.firewall)
 	m.runScript("%s ip link set $device up", variables)
+	// Linux sets IFF_RUNNING up to a second later, and until then the SDK ignores the interface.
+	waitUntil(m.t, recoveryTimeout, "the interface is running", func() bool {
+		return strings.Contains(m.runScript("%s ip link show $device", variables), "state UP")
+	})
 	if options.hasIPv6 || options.usesNAT64 {
 		m.runScript(`%s ip address add 2a00:aaaa:1:$n::2/64 dev $device
 			ip route add default via 2a00:aaaa:1:$n::1 metric $metric`, variables)

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"maps"
 	"net/netip"
 	"testing"
 	"time"
@@ -125,6 +126,44 @@ func TestCallFollowsInterfacesThatComeAndGo(t *testing.T) {
 	})
 	c.waitForMedia(2 * time.Second)
 	checkGoal(t, "longest frame gap", c.expert.getState().LongestFrameGap, time.Second)
+}
+
+func TestPhoneStaysABackupAfterWiFiDisappears(t *testing.T) {
+	runInParallel(t)
+	for name, test := range map[string]struct {
+		costs      map[string]client.UplinkCost
+		unusedName string
+	}{
+		"beside another backup":      {nil, "usb1"},
+		"beside an unmetered uplink": {map[string]client.UplinkCost{"usb1": client.CostUnmetered}, "usb0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCall(t, ipv4Cluster)
+			c.disableVideo()
+			uplinks := map[string]*uplink{}
+			for index, name := range []string{"wlan0", "usb0", "usb1"} {
+				uplinks[name] = c.field.addUplink(uplinkOptions{name: name, metric: 100 * (index + 1)})
+			}
+			c.field.options.UplinkCosts = test.costs
+			c.connectPeers(recoveryTimeout)
+			c.field.runScript("ip link delete wlan0")
+			waitUntil(t, 2*recoveryTimeout, "only usb0 and usb1 have routes", func() bool {
+				states := map[string]bool{}
+				for _, route := range c.field.getState().Routes {
+					states[route.Uplink] = states[route.Uplink] || route.State == client.RouteActive || route.State == client.RouteReady
+				}
+				return maps.Equal(states, map[string]bool{"usb0": true, "usb1": true})
+			})
+			c.waitForMedia(time.Second)
+			const size = 3_000_000
+			c.startFile(size)
+			c.waitForFile(2 * recoveryTimeout)
+			require.Less(t, uplinks[test.unusedName].getSentBytes(), size/4)
+			for _, route := range c.field.getState().Routes {
+				require.False(t, route.Uplink == "usb0" && route.Cost != client.CostBackup, "usb0 has the cost %v", route.Cost)
+			}
+		})
+	}
 }
 
 func TestApplicationSuppliesItsInterfaces(t *testing.T) {

@@ -70,6 +70,9 @@ func (e *Engine) SetUplinkCost(now time.Duration, uplink string, cost wire.Uplin
 	e.plane.SetUplinkCost(now, uplink, cost)
 }
 
+// SetPreferredBackup lets one backup precede the others, until its cost is next set.
+func (e *Engine) SetPreferredBackup(uplink string) { e.plane.SetPreferredBackup(uplink) }
+
 // SetMeteredFilesAllowed states whether files may use metered uplinks.
 func (e *Engine) SetMeteredFilesAllowed(allowed bool) { e.plane.SetMeteredFilesAllowed(allowed) }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -16,6 +17,9 @@ func (s *Session) startUplinksLocked(now time.Duration) {
 		s.engine.SetUplinkCost(now, uplink, cost)
 	}
 	context.AfterFunc(s.ctx, s.config.Access.WatchUplinks(s.uplinksChanged))
+	if uplinks := s.config.Access.ListInternetUplinks(); len(uplinks) > 0 && uplinks[0].IsPreferredBackup {
+		s.applySystemCostsLocked(now, uplinks[:1])
+	}
 }
 
 // uplinksChanged updates the costs of open routes, since an uplink that loses the default route becomes a backup.
@@ -23,11 +27,19 @@ func (s *Session) uplinksChanged() {
 	uplinks := s.config.Access.ListInternetUplinks()
 	s.config.Logger.Info("uplinks changed", "uplinks", uplinks)
 	s.handleEvent(func(now time.Duration) {
-		for _, uplink := range uplinks {
-			if _, isOverridden := s.uplinkCosts[uplink.Name]; !isOverridden {
-				s.engine.SetUplinkCost(now, uplink.Name, uplink.Cost)
-			}
-		}
+		s.applySystemCostsLocked(now, uplinks)
 		s.sockets.closeUnroutable(uplinks)
 	})
+}
+
+// applySystemCostsLocked skips the uplinks whose cost the application has set.
+func (s *Session) applySystemCostsLocked(now time.Duration, uplinks []network.Uplink) {
+	for _, uplink := range uplinks {
+		if _, isOverridden := s.uplinkCosts[uplink.Name]; isOverridden {
+			continue
+		}
+		if s.engine.SetUplinkCost(now, uplink.Name, uplink.Cost); uplink.IsPreferredBackup {
+			s.engine.SetPreferredBackup(uplink.Name)
+		}
+	}
 }

@@ -41,7 +41,7 @@ type device struct {
 	// addresses carry the length of their subnets.
 	addresses []netip.Prefix
 	routes    []systemRoute
-	// isWWAN is true if the system classifies the device as mobile broadband.
+	// isWWAN is true if the system classifies the device as mobile broadband, or its driver is that of a tethered phone.
 	isWWAN bool
 }
 
@@ -52,17 +52,20 @@ type systemState struct {
 	readAt  time.Time
 }
 
-var systemCache struct {
-	mutex sync.Mutex
-	state systemState
-}
+var systemCache = struct {
+	mutex   sync.Mutex
+	state   systemState
+	backups backupHistory
+}{backups: backupHistory{}}
 
 func getSystemState() systemState {
 	systemCache.mutex.Lock()
 	defer systemCache.mutex.Unlock()
 	if time.Since(systemCache.state.readAt) >= discoveryLifetime {
 		devices := listDevices()
-		systemCache.state = systemState{devices, rankUplinks(devices, listDefaultSources()), time.Now()}
+		uplinks := rankUplinks(devices, listDefaultSources())
+		systemCache.backups.retainCosts(uplinks)
+		systemCache.state = systemState{devices, uplinks, time.Now()}
 	}
 	return systemCache.state
 }
@@ -175,11 +178,11 @@ func rankUplinks(devices []device, defaultSources []netip.Addr) []Uplink {
 			ranked.routes = slices.DeleteFunc(slices.Clone(ranked.routes), systemRoute.isDefault)
 		}
 		uplink := ranked.buildUplink(defaultSources)
-		// A modem that the system prefers to another default route needs the lower cost to keep that order.
-		isSoleModem := ranked.isModem() &&
-			!slices.ContainsFunc(devices, func(d device) bool { return d.Name != ranked.Name && d.hasDefaultRoute() })
-		if uplink.HasDefaultRoute() && (len(uplinks) > 0 || isSoleModem) {
-			uplink.Cost = wire.CostBackup
+		// A modem is unmetered only if the system prefers it to another kind of device.
+		hasOnlyModems := ranked.isModem() &&
+			!slices.ContainsFunc(devices, func(d device) bool { return !d.isModem() && d.hasDefaultRoute() })
+		if uplink.HasDefaultRoute() && (len(uplinks) > 0 || hasOnlyModems) {
+			uplink.Cost, uplink.IsPreferredBackup = wire.CostBackup, len(uplinks) == 0
 		}
 		if len(uplink.Addresses) > 0 {
 			uplinks = append(uplinks, uplink)

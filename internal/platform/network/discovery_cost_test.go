@@ -1,6 +1,8 @@
 package network
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +32,46 @@ func TestSoleUplinkIsABackupOnlyIfItIsAModem(t *testing.T) {
 		bridge := buildDevice("docker0", "172.17.0.1/16", "172.17.0.0/16", 0)
 		require.Equal(t, expected, rankUplinks([]device{bridge, sole}, parseAddresses("10.1.0.2"))[0].Cost, name)
 	}
+}
+
+func TestBackupKeepsItsCostWhenItInheritsTheDefaultRoute(t *testing.T) {
+	wifi := buildDevice("wlan0", "10.5.0.2/24", "0.0.0.0/0", 100)
+	phone := buildDevice("usb0", "10.1.0.2/24", "0.0.0.0/0", 700)
+	otherPhone := buildDevice("usb1", "10.2.0.2/24", "0.0.0.0/0", 800)
+	// NetworkManager raises the metric of a connection until it has verified it.
+	unverifiedWiFi := buildDevice("wlan0", "10.5.0.2/24", "0.0.0.0/0", 20_100)
+	history := backupHistory{}
+	for index, step := range []struct {
+		devices  []device
+		expected string
+	}{
+		{[]device{wifi, phone, otherPhone}, "wlan0 unmetered false, usb0 backup false, usb1 backup false"},
+		{[]device{phone, otherPhone}, "usb0 backup true, usb1 backup false"},
+		{[]device{otherPhone}, "usb1 backup true"},
+		{nil, ""},
+		{[]device{phone}, "usb0 backup true"},
+		{[]device{unverifiedWiFi, phone}, "usb0 unmetered false, wlan0 backup false"},
+		{[]device{wifi, phone}, "wlan0 unmetered false, usb0 backup false"},
+		{[]device{wifi}, "wlan0 unmetered false"},
+	} {
+		uplinks := rankUplinks(step.devices, nil)
+		history.retainCosts(uplinks)
+		require.Equal(t, step.expected, formatCosts(uplinks), "step %d", index)
+	}
+}
+
+func TestFirstOfTwoModemsIsAPreferredBackup(t *testing.T) {
+	devices := []device{buildDevice("wwan0", "10.1.0.2/24", "0.0.0.0/0", 800), buildDevice("wwan1", "10.2.0.2/24", "0.0.0.0/0", 700)}
+	require.Equal(t, "wwan1 backup true, wwan0 backup false", formatCosts(rankUplinks(devices, nil)))
+}
+
+// formatCosts lists the name, Cost and IsPreferredBackup of each uplink that has a default route.
+func formatCosts(uplinks []Uplink) string {
+	var parts []string
+	for _, uplink := range uplinks {
+		if uplink.HasDefaultRoute() {
+			parts = append(parts, fmt.Sprintf("%s %v %t", uplink.Name, uplink.Cost, uplink.IsPreferredBackup))
+		}
+	}
+	return strings.Join(parts, ", ")
 }

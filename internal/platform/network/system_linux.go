@@ -2,9 +2,11 @@ package network
 
 import (
 	"encoding/binary"
+	"io/fs"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -15,8 +17,17 @@ func bindToDevice(descriptor uintptr, device net.Interface, _ netip.Addr) error 
 }
 
 func isWWANDevice(device net.Interface) bool {
-	properties, err := os.ReadFile("/sys/class/net/" + device.Name + "/uevent")
-	return err == nil && strings.Contains(string(properties), "DEVTYPE=wwan\n")
+	return hasWWANProperties(os.DirFS("/sys/class/net/" + device.Name))
+}
+
+// hasWWANProperties reads the sysfs directory of an interface. Tethered Android phones and iPhones have their own drivers.
+func hasWWANProperties(directory fs.FS) bool {
+	// A missing file has no properties.
+	ofInterface, _ := fs.ReadFile(directory, "uevent")
+	ofDevice, _ := fs.ReadFile(directory, "device/uevent")
+	return slices.ContainsFunc(strings.Fields(string(ofInterface)+string(ofDevice)), func(property string) bool {
+		return property == "DEVTYPE=wwan" || property == "DRIVER=rndis_host" || property == "DRIVER=ipheth"
+	})
 }
 
 // listRoutes reads every routing table, since policy routing keeps default routes outside the main one.

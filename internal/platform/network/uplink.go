@@ -14,6 +14,8 @@ type Uplink struct {
 	// Addresses holds at most one address of each family.
 	Addresses []netip.Addr
 	Cost      wire.UplinkCost
+	// IsPreferredBackup is true for a backup through which the system itself sends. It precedes the other backups.
+	IsPreferredBackup bool
 	// Prefixes is empty if the uplink has a default route. Otherwise it holds the only
 	// destinations that the uplink reaches, as for a container bridge, a split VPN or loopback.
 	Prefixes []netip.Prefix
@@ -65,7 +67,7 @@ func (u Uplink) IsSameDevice(other Uplink) bool {
 }
 
 func (u Uplink) isEqual(other Uplink) bool {
-	return u.IsSameDevice(other) && u.Cost == other.Cost &&
+	return u.IsSameDevice(other) && u.Cost == other.Cost && u.IsPreferredBackup == other.IsPreferredBackup &&
 		slices.Equal(u.Addresses, other.Addresses) && slices.Equal(u.Prefixes, other.Prefixes)
 }
 

@@ -94,6 +94,9 @@ func (p *Plane) SetUplinkCost(now time.Duration, uplink string, cost wire.Uplink
 	p.routes.SetUplinkCost(uplink, cost)
 }
 
+// SetPreferredBackup lets one backup precede the others, until its cost is next set.
+func (p *Plane) SetPreferredBackup(uplink string) { p.routes.SetPreferredBackup(uplink) }
+
 // SetEpoch adopts an epoch under which this instance is admitted, if it is newer.
 // Until the first call, only probes and reports are sent.
 func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {

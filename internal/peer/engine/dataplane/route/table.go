@@ -42,6 +42,8 @@ type Table struct {
 	arrivals []*Arrivals
 	// uplinkCosts holds the costs that the application has set, by the name of the uplink.
 	uplinkCosts map[string]wire.UplinkCost
+	// preferredBackup names the backup that precedes the others, or is empty.
+	preferredBackup string
 	// best is the best ranked route, or nil. leaders holds the best one of each uplink,
 	// and fileLeaders those that carry files.
 	best                 *Route

@@ -31,15 +31,26 @@ func (t *Table) SetUplinkCost(name string, cost wire.UplinkCost) {
 	if found := t.findUplink(name); found != nil {
 		found.cost = t.uplinkCosts[name]
 	}
+	if name == t.preferredBackup {
+		t.preferredBackup = ""
+	}
 	t.updateRankedCosts()
 }
 
-// updateRankedCosts ranks a backup as unmetered while no other uplink has routes. A route has the higher cost of its
-// two ends, so the backup would otherwise hide the difference between the other peer's uplinks.
+// SetPreferredBackup lets the backup called name precede the other backups, until its cost is next set.
+func (t *Table) SetPreferredBackup(name string) {
+	t.preferredBackup = name
+	t.updateRankedCosts()
+}
+
+// updateRankedCosts ranks a sole or preferred backup as unmetered while no unmetered uplink has routes. A route has the
+// higher cost of its two ends, so the backup would otherwise hide the difference between the other peer's uplinks.
 func (t *Table) updateRankedCosts() {
+	hasUnmetered := slices.ContainsFunc(t.uplinks, func(u *uplink) bool { return u.routeCount > 0 && u.cost == wire.CostUnmetered })
 	for _, uplink := range t.uplinks {
 		uplink.rankedCost = uplink.cost
-		if uplink.cost == wire.CostBackup && uplink.routeCount == len(t.routes) {
+		isPreferred := t.preferredBackup != "" && uplink.name == t.preferredBackup
+		if uplink.cost == wire.CostBackup && !hasUnmetered && (isPreferred || uplink.routeCount == len(t.routes)) {
 			uplink.rankedCost = wire.CostUnmetered
 		}
 	}

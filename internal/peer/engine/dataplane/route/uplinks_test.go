@@ -39,3 +39,19 @@ func TestSoleBackupHidesNoCostOfTheOtherPeer(t *testing.T) {
 	table.SetUplinkCost("modem", wire.CostMetered)
 	require.Equal(t, wire.CostMetered, modem.GetCost())
 }
+
+func TestPreferredBackupPrecedesOnlyOtherBackups(t *testing.T) {
+	table := NewTable(Config{})
+	table.SetPaths([]*wire.Path{{Id: 1}})
+	table.AddRoute(0, 1, transport.Route{ID: 1, Uplink: "phone", Cost: wire.CostBackup})
+	table.AddRoute(0, 1, transport.Route{ID: 2, Uplink: "satellite", Cost: wire.CostBackup})
+	phone, satellite := table.FindRoute(Key{1, 1}), table.FindRoute(Key{1, 2})
+	table.SetPreferredBackup("phone")
+	require.Less(t, phone.GetCost(), satellite.GetCost())
+	table.SetUplinkCost("satellite", wire.CostUnmetered)
+	require.Greater(t, phone.GetCost(), satellite.GetCost())
+	table.SetUplinkCost("satellite", wire.CostBackup)
+	require.Less(t, phone.GetCost(), satellite.GetCost())
+	table.SetUplinkCost("phone", wire.CostBackup)
+	require.Equal(t, phone.GetCost(), satellite.GetCost())
+}
