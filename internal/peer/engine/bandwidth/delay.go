@@ -104,9 +104,10 @@ func (f *delayFilter) getReturnQueue() time.Duration {
 
 // getJitter returns the delay above the base that packets have without any queue.
 func (f *delayFilter) getJitter() time.Duration {
-	// On a narrow link, the wait for one packet is noise in both directions. As jitter, it would hide a full queue.
-	packetNoise := max(f.packetTime-tuned.visibleQueue, 0)
-	return scaleDuration(max(min(f.returnNoise, 2*f.noise)-packetNoise, 0), jitterGain)
+	noise := min(f.returnNoise, 2*f.noise)
+	// On a narrow link, the wait for one packet is noise in both directions. As jitter, most of it would hide a full queue.
+	packetNoise := min(f.packetTime-tuned.visibleQueue, noise-tuned.visibleQueue/2)
+	return scaleDuration(noise-max(packetNoise, 0), jitterGain)
 }
 
 // getExcessQueue returns the standing queue that jitter does not explain. It may be negative.
