@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// A link is crowded for a flow that gets less than one of crowdedFlowCount equal shares.
+const crowdedFlowCount = 7
+
 // controlRate applies the control law: the rate is the capacity, plus what moves
 // the queue to its target in one loop delay, and at most the limit.
 func (e *Estimator) controlRate(now, elapsed time.Duration, capacity float64) {
@@ -45,7 +48,12 @@ func (e *Estimator) getLeastRate(now time.Duration) float64 {
 		e.state == drain && now-e.drain.startedAt >= e.getTestTime()/2 {
 		return minRate
 	}
-	return max(min(tuned.startRate*tuned.decreaseGain, tuned.competingShare*e.GetLinkRate()), minRate)
+	keptRate := tuned.startRate
+	if e.state == drain && e.drain.deliveryRate*crowdedFlowCount < e.GetLinkRate() {
+		// The least rates of many flows must add up to less than the link, or no drain would empty its queue.
+		keptRate = min(keptRate, e.drain.deliveryRate)
+	}
+	return max(min(keptRate*tuned.decreaseGain, tuned.competingShare*e.GetLinkRate()), minRate)
 }
 
 // getReservedRate returns the rate that the flow claims in a shared queue that overflows.

@@ -21,8 +21,8 @@ const (
 
 // drainProgress describes the present drain, or in another state the next one.
 type drainProgress struct {
-	// rate is what the flow had before it.
-	rate float64
+	// rate is what the flow could claim before it, and deliveryRate what it delivered when it started.
+	rate, deliveryRate float64
 	// The queue has last changed noticeably at changedAt, to queue.
 	startedAt, changedAt, queue time.Duration
 }
@@ -78,7 +78,7 @@ func (e *Estimator) getTestTime() time.Duration {
 }
 
 func (e *Estimator) startDrain(now, queue time.Duration) {
-	e.state, e.drain = drain, drainProgress{rate: e.drain.rate, startedAt: now, changedAt: now, queue: queue}
+	e.state, e.drain = drain, drainProgress{rate: e.drain.rate, deliveryRate: e.deliveryRate, startedAt: now, changedAt: now, queue: queue}
 }
 
 func (e *Estimator) observeDrain(now, elapsed, queue time.Duration) {

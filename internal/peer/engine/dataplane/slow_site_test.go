@@ -25,10 +25,16 @@ func TestTenCallsOnOneCellularLinkDoNotStall(t *testing.T) {
 // Each call has 250 kbit/s, which is six times a thumbnail.
 func TestSixteenCallsOnOneCellularLinkDoNotStall(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "by seed")
 	site := buildCalls(16, 4, properties{Rate: 4 * mbps, QueueBytes: 500_000, Delay: 40 * ms, Jitter: 20 * ms})
 	site.hasSpeech = true
 	requireMeanStall(t, site, 4, 0.5)
+}
+
+func TestTwelveCallsOnOneSatelliteLinkDoNotStall(t *testing.T) {
+	t.Parallel()
+	site := buildCalls(12, 3, properties{Rate: 3 * mbps, QueueBytes: 800_000, Delay: 335 * ms, Jitter: 30 * ms})
+	site.hasSpeech = true
+	requireMeanStall(t, site, 8, 0.5)
 }
 
 func TestFourUploadsOnOneSatelliteLinkStallOnNoSeed(t *testing.T) {
