@@ -13,6 +13,9 @@ import (
 // counts too, since its traffic will return.
 const startedPathRate = 100_000
 
+// answerTimeout is how long ago the other direction of a working call may have carried its last packet.
+const answerTimeout = 3 * time.Second
+
 // runMaintenance expires state, measures the load and reports it, until ctx ends.
 // It is the only periodic work of a relay; allocations have no timers.
 func (s *Server) runMaintenance(ctx context.Context) {
@@ -54,7 +57,7 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 		}
 		rate := int64(float64(8*byteCount) / elapsed.Seconds())
 		// The probes of a peer that waits alone do not hold a drain.
-		isProbing := s.draining && p.settings.Load().PeerAbsent && rate < startedPathRate
+		isProbing := s.draining && p.settings.Load().PeerAbsent && rate < startedPathRate && !p.hasTwoWayTraffic(now)
 		if byteCount > 0 && !isProbing {
 			p.idleAt, p.abandonedAt = now+pathIdleTimeout, now+abandonedPathTimeout
 		} else if s.draining && now >= p.abandonedAt {
@@ -80,4 +83,11 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 	}
 	load.AllocationCount = uint32(s.allocationCount)
 	s.load, s.measuredAt = load, now
+}
+
+// hasTwoWayTraffic reports whether an allocation of p has recently both sent and received, which takes two peers.
+func (p *path) hasTwoWayTraffic(now time.Duration) bool {
+	return slices.ContainsFunc(p.allocations, func(a *allocation) bool {
+		return now-min(a.fromClient.GetIdleTime(), a.toClient.GetIdleTime()) < answerTimeout
+	})
 }

@@ -43,3 +43,28 @@ func TestDrainOfAStoppingRelayCannotBeCancelled(t *testing.T) {
 	})
 	require.ErrorContains(t, r.Pool.SetDraining(r.Config.ID, false), "shutting down")
 }
+
+// A call reads absent while its peers cannot reach signaling.
+func TestSlowCallWithoutSignalingHoldsDrain(t *testing.T) {
+	t.Parallel()
+	clock := new(manualClock)
+	r := relaytest.Start(t, clock.install)
+	path := r.Reserve()
+	c := newClient(t, r, path)
+	peer, relayed := c.connectPeer()
+	path.PeerAbsent = true
+	r.Update(path)
+	waitForPathCounts(t, r, 0, 1)
+	expired, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Error(t, r.Server.Drain(expired))
+	for index := range uint64(2) {
+		clock.advance(10 * time.Second)
+		sendPacket(t, peer, relayed, "speech")
+		c.requireChannelData("speech")
+		c.sendChannelData("report")
+		requirePacket(t, peer, "report")
+		waitForStats(t, r, "the packets are counted", func(s relay.Stats) bool { return s.ForwardedPackets == 2*(index+1) })
+		require.Error(t, r.Server.Drain(expired))
+	}
+}
