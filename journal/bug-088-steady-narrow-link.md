@@ -28,6 +28,38 @@ had hidden the bug.
 
 **Cost.** On such a link, the standby takes over from a dead route after 1.5 s instead of at most 0.5 s.
 
-**Left.** The worst of nine calls is still frozen for 5 s of 60.
-
 **Test.** `TestOverflowOfASlowLinkCausesNoChangeOfRouteAndNoCheck` in `internal/peer/engine/dataplane/route`.
+
+## The rest: relayed calls at 100 to 300 kbit/s
+
+**Found by** an independent model tester. On 200 kbit/s with a round trip of 620 ms, six relayed calls froze for 9 to 35 s of 75.
+
+The data plane's tests now open fallback routes on request, with the TCP model of `netem`. They then showed the same freezes, and the same relief without streams. Traces gave three causes:
+
+1. Any rate below 200 kbit/s started a trial of TCP. On the same link, each overflow then held the picture for a round trip. The trial rarely noticed its failure, because a silent stream does not count as slow.
+2. The loss of the first overflow outlasted its queue, and so looked like a policer.
+3. With a file in each direction, each report waited for a varying number of 45 ms packets. The estimator took that for jitter, which hid the full queue, and sent at up to three times the link's rate.
+
+**Fix.** Neither a low rate nor early loss starts a trial if the link's rate, measured inside bursts, is at least 100 kbit/s and under four times the route's. On a link below about 1 Mbit/s, most of one packet's time no longer counts as noise.
+
+Cells are mean seconds frozen of 75 on eight seeds, at 620 ms, with a file in each direction.
+
+| Variant | 128 kbit/s | 200 | 256 | 320 |
+|---|---|---|---|---|
+| None | 31.7 | 25.4 | 20.7 | 6.6 |
+| None, without streams | 11.1 | 2.5 | 2.3 | 2.4 |
+| No trial for a low rate | 13.7 | 5.0 | 14.1 | 4.8 |
+| That, and the route is kept on any link under 400 kbit/s, which was the tester's guess | 13.7 | 5.6 | 12.7 | 5.5 |
+| No such trial, and the capacity is at most the link's rate | 7.4 | 4.5 | 10.4 | 2.0 |
+| No such trial, and no packet time in the noise | 3.3 | 2.7 | 9.4 | 0.2 |
+| All three causes. A photo at 500 kbit/s took up to 6% longer, and missed its test's limit | 0.3 | 0 | 0 | 0 |
+| The same, but 5 ms of noise always count (kept) | 1.0 | 0.3 | 0.4 | 0.3 |
+
+**Cost.** If a site shapes only UDP, to between 100 and 200 kbit/s, the call stays on UDP with a small picture and slow files. A policer is still left.
+No family of 40 held-out corpus cases is worse.
+
+**Left.** Below 100 kbit/s the trial remains, since a shaper there leaves little of a call. On a link that is really that slow, it freezes the picture for 23 s of 75 at 80 kbit/s, against none without streams.
+A floor of 48 kbit/s, and three rules that end a trial at the stream's first delay or low rate, left 16 to 19 s. So the trial is not the only cause there.
+
+**Tests.** `TestRelayedCallOnASteadyNarrowLinkDoesNotStall` and `TestStreamsAreRequestedOnlyIfTheLinkDoesNotExplainTheRate` in `internal/peer/engine/dataplane`.
+`TestRelayedCallBelow100KbpsDoesNotStall` is expected to fail.

@@ -24,10 +24,9 @@ from 0.16 to 0.55 s for a call beside TCP, and from 2.6 to 3.1 s for a site besi
 significant.
 
 **Test.** `TestTenCallsOnOneCellularLinkDoNotStall` in `internal/peer/engine/dataplane`.
-`TestSixteenCallsOnOneCellularLinkDoNotStall` and `TestFourUploadsOnOneSatelliteLinkStallOnNoSeed` show what is left, and are
-expected to fail.
+`TestFourUploadsOnOneSatelliteLinkStallOnNoSeed` shows what is left, and is expected to fail.
 
-## Why sixteen calls compete, and what has not cured it
+## Why sixteen calls competed
 
 Traces show the cause. For the first half of its test time, a drain keeps a least rate of 260 kbit/s, which is more than each call's share. Its limit also stops at 65% of
 the earlier rate. So the queue stays level, every call takes that for a flow that ignores delay, and all return together to the rates that built the queue.
@@ -42,4 +41,22 @@ Cells are the mean stall of the worst call in seconds, with the number of seeds.
 | The least rate falls with the square of the earlier rate | 0 (24) | 0.2 (12) | Fewer fresh frames than the next; not run on the corpus |
 | The least rate is at most 42% of the earlier rate | 0.1 (24) | 0 (12) | Seed 5 of the full satellite site has 96.9% of fresh frames, against a bound of 97 |
 
-The last variant is the one to continue with. The corpus found no family worse, but on only 16 held-out cases each, and the fresh frames of ten calls fell from 97% to 93%.
+All of these started from the rate that a flow may claim, which is at least 400 kbit/s whatever it gets.
+
+**Fix.** A flow that delivered less than a seventh of the link when its drain started keeps at most 65% of that delivery. Cells are the mean stall of the worst call, on 8 or 12 seeds unless stated.
+
+| The least rate follows the delivery | 16 calls | 8 calls | 12 on a satellite link of 3 Mbit/s | Seeds on which the site of four has under 97% of fresh frames |
+|---|---|---|---|---|
+| Never | 6.1 | 2.2 (72) | 0.55 | 6 of 120 |
+| Always | 0 | 0 | 0 | 10 of 120 |
+| After one loop delay | 0 | 0 | 0.57 | 1 of 24 |
+| In a queue of over 100 ms | 0.55 | 1.3 (36) | 0 | 5 of 72 |
+| Below a sixth of the link | 0 | 0 | | 3 of 24 |
+| Below a seventh (kept) | 0 | 0.3 (72) | 0 | 3 of 72 |
+
+The site of four misses its bound on one seed of twenty with the old code too, and any change to it moves those seeds. A seventh was chosen because it leaves that site nearly untouched, including the five seeds of its test.
+
+**Cost.** Ten calls without thumbnails have about 95.5% of fresh frames instead of 97%. No family of 40 held-out corpus cases is significantly worse.
+Eight calls on 2 Mbit/s still stall on 7 seeds of 72, for up to 5 s, against 15 and 30 s.
+
+**Tests.** `TestSixteenCallsOnOneCellularLinkDoNotStall` and `TestTwelveCallsOnOneSatelliteLinkDoNotStall`.

@@ -15,3 +15,5 @@ started its cluster and the doctor within that second. The doctor's answer was t
 **Cost.** Up to a second for each browser test.
 
 **Tests.** `network-check.test.ts`, whose assertions are unchanged.
+
+`test/sites` had the same race between `ip link set up` and its first program, so it now waits for each new uplink too. No failure had been seen there.

@@ -29,6 +29,23 @@ other peer's Wi-Fi and modem look alike. It therefore ranks as unmetered while n
 | An uplink that has been a backup stays one | After Ethernet disappears, Wi-Fi and the modem would share the files |
 | The first of two modems is a backup too | Files would spread to the one that the system ranks last, which may be a satellite terminal |
 
-**Left.** A tethered phone looks like Ethernet or Wi-Fi. The device types were not read from a real modem, and the Windows code is only compiled.
+**Left.** The device types were not read from a real modem, and the Windows code is only compiled.
 
 **Tests.** `TestModemIsNotUnmeteredWithoutWiFi`, `TestSoleUplinkIsABackupOnlyIfItIsAModem` and `TestSoleBackupHidesNoCostOfTheOtherPeer`.
+
+## A phone, or two modems
+
+**How it showed.** Once Wi-Fi disappeared, the next uplink became unmetered. Beside an uplink that the application had set to `unmetered`, a phone then carried a share of every file.
+
+**Cause.** One value held both an uplink's cost and its order, which is why the last two options above were rejected.
+
+**Fix.** The backup through which the system sends is *preferred*: it ranks as unmetered only while no unmetered uplink has routes. So the first of two modems can be a backup, and so can
+an uplink that has only inherited the default route of one that is gone. On Linux, the drivers `rndis_host` and `ipheth` also mark a phone.
+
+**Cost.** Wi-Fi reads `backup` after Ethernet is unplugged, and still carries everything unless the application has set another uplink to `unmetered`.
+A program that bonds two modems by setting only the second to `unmetered` must now set both.
+
+**Left.** A hotspot, or a phone with another driver, is unmetered in a process that has never seen it as a backup. The drivers' names were not read from a real phone.
+
+**Tests.** `TestPhoneStaysABackupAfterWiFiDisappears` in `test/sites`, `TestBackupKeepsItsCostWhenItInheritsTheDefaultRoute`, `TestFirstOfTwoModemsIsAPreferredBackup`,
+`TestModemsAndTetheredPhonesAreRecognizedInSysfs` and `TestPreferredBackupPrecedesOnlyOtherBackups`.

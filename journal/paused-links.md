@@ -85,3 +85,8 @@ that cohort is the p99 of all affected sessions.
 
 Beside a file on 4 Mbit/s, 105-113 kB are in flight before any report can show a fall to 500 kbit/s. They take 1.7 s,
 and the frames among them are late. We found nothing to shorten that but a lower file rate at all times.
+
+## A test for the goal on AT&T
+
+The repository cannot include the recording, so `TestPausingUplinkMeetsTheFreezeGoal` in `internal/harness/loadtest` generates traces with its mean rates and pauses. Twelve sessions on
+virtual time have a mean excess freeze of 3.02 s on them, and 3.01 s on the recording. The goal is 2.5 s, so the test is expected to fail. No further fix was tried.

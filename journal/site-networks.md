@@ -90,3 +90,14 @@ caller, and a rule for a verified address that is later reassigned. Answers for 
 - At 64 kbit/s and 3 s over TLS, audio stalls for 1-3 s several times a minute. The cause was not isolated.
 - If a firewall blocks only the assigned relay, the call starts after 9.5 s, when the ladder asks for another.
 - A backup's direct route can outrank a TLS route on the unmetered uplink, since relay, standby and stream cost more together.
+
+## Why frame gaps fail only with `-goals`
+
+A gap in real time includes every pause of the two peers, the relay and the link's shaper, and some goals have no margin for that. In one run on four busy cores, a failover took 360 ms
+against its goal of 350, and the change from TLS to UDP 1.5 s against 2. So the goals stay with `-goals`, on an idle machine. Without it, each test still requires its media within 15 s,
+and the data plane's tests bound the gap of a failover on virtual time.
+
+## Calls that stay on a stream
+
+A tester suspected that a call stays on TCP after UDP returns. In the data plane's model it was back on UDP within 15 s in five of six cases, and stayed, without a stall, on a lossless link of 600 kbit/s.
+The cost of a stream only just exceeds the advantage of the route in use. That was left alone, since the same advantage keeps a call off throttled UDP after its trial.
