@@ -20,3 +20,4 @@ new tokens. A tombstone is evicted after 65,536 later deletions in its shard.
 **A later lead,** that a short retention revives tokens when the ID is reused, does not hold with right clocks: the deletion follows the end by at least 5 s, and the tombstone
 refuses everything before it. It holds for a token that no registration has shown, from a clock that is ahead by more than the retention. That token equals one that a right clock issues after
 the deletion, so refusing it would refuse every new token for 5 minutes. The manual had promised that, and now states the bound.
+`TestUnusedTokenOfAFastClockIsRefusedAfterAShortRetention` is expected to fail.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/registrytest"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/wire"
@@ -38,6 +39,15 @@ func TestTokenOfADeletedSessionNeverWorksAgain(t *testing.T) {
 		require.Zero(t, f.registerWithToken(3, test.newIssuedAt), name)
 		require.Equal(t, wire.ErrorCode_TOKEN_EXPIRED, f.registerWithToken(4, test.oldIssuedAt), name)
 	}
+}
+
+// The token equals one that a right clock issues after the deletion.
+func TestUnusedTokenOfAFastClockIsRefusedAfterAShortRetention(t *testing.T) {
+	knownissue.ExpectFailure(t, "the token of the earlier session works again")
+	const endedAt = 10_000
+	f := newFixture(t)
+	f.endAndDelete(endedAt, endedAt+10)
+	require.Equal(t, wire.ErrorCode_TOKEN_EXPIRED, f.registerWithToken(9, endedAt+240), "the token of the earlier session works again")
 }
 
 func TestEndedSessionIsKeptUntilEachTransferHasAnOutcome(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/replication/raftlog"
@@ -51,41 +52,60 @@ func (f *fixture) cloneHistories() (histories []shardHistory) {
 	return histories
 }
 
-// Nodes 1 to 4 are forced to continue from disks that precede four additions. Nodes 5 to 9 are a quorum of the lost history.
+// forceStartBesideLostQuorum forces nodes 1 to 4 to continue from disks that precede four additions, and commits
+// there. Nodes 5 to 9 are a quorum of the lost history. They are cut off, and stopped if stopsLost is set.
+func forceStartBesideLostQuorum(t *testing.T, seed uint64, stopsLost bool) (*fixture, *bool) {
+	f, isForced := newWallClockFixture(t, seed)
+	forced := f.Nodes[:4]
+	rollBack := f.backUpNodes(forced)
+	for range 4 {
+		f.addMember(f.Node(1), func() {})
+		f.waitUntil("balance", f.IsBalanced)
+	}
+	f.commitRepeatedly(1)
+	lost := f.Nodes[4:]
+	if f.isolateNodes(1, 2, 3, 4); stopsLost {
+		crashNodes(lost)
+	}
+	crashNodes(forced)
+	f.RunFor(time.Second)
+	lostHistories := f.cloneHistories()
+	isForcedNode := func(node *replicationsim.Node) bool { return slices.Contains(forced, node) }
+	f.findLostHistory = func(node *replicationsim.Node, shard core.ShardID) *shardHistory {
+		if isForcedNode(node) || node.Image.GetLog(uint32(shard)).FindLastReplicas(math.MaxUint64).GetLineage() != 0 {
+			return nil
+		}
+		return &lostHistories[shard]
+	}
+	rollBack()
+	*isForced = true
+	startNodes(forced)
+	for shard := range core.ShardID(len(f.shards)) {
+		require.True(t, f.commitAmong(isForcedNode, shard, settleTimeout))
+	}
+	return f, isForced
+}
+
+// The lost nodes cannot learn of the forced start, and their commits are discarded when they do.
+func TestQuorumOfALostHistoryConfirmsNoWrite(t *testing.T) {
+	knownissue.ExpectFailure(t, "a lost node has confirmed a write")
+	f, isForced := forceStartBesideLostQuorum(t, 1, true)
+	*isForced = false
+	crashNodes(f.Nodes[:4])
+	startNodes(f.Nodes[4:])
+	for shard := range core.ShardID(len(f.shards)) {
+		require.False(t, f.commitWithin(shard, blockedTime), "a lost node has confirmed a write")
+	}
+}
+
 func TestQuorumOfALostHistoryOverwritesNoLaterCommit(t *testing.T) {
 	t.Parallel()
 	for offset := range *seedCount / 2 {
 		seed := *firstSeed + offset
 		lostRestarts, forcedRestarts, keepsFlag := seed%3 != 0, seed&1 != 0, seed&2 != 0
 		t.Run(fmt.Sprintf("seed=%d lost_restarts=%t forced_restarts=%t flag=%t", seed, lostRestarts, forcedRestarts, keepsFlag), func(t *testing.T) {
-			f, isForced := newWallClockFixture(t, seed)
-			forced := f.Nodes[:4]
-			rollBack := f.backUpNodes(forced)
-			for range 4 {
-				f.addMember(f.Node(1), func() {})
-				f.waitUntil("balance", f.IsBalanced)
-			}
-			f.commitRepeatedly(1)
-			lost := f.Nodes[4:]
-			if f.isolateNodes(1, 2, 3, 4); lostRestarts {
-				crashNodes(lost)
-			}
-			crashNodes(forced)
-			f.RunFor(time.Second)
-			lostHistories := f.cloneHistories()
-			isForcedNode := func(node *replicationsim.Node) bool { return slices.Contains(forced, node) }
-			f.findLostHistory = func(node *replicationsim.Node, shard core.ShardID) *shardHistory {
-				if isForcedNode(node) || node.Image.GetLog(uint32(shard)).FindLastReplicas(math.MaxUint64).GetLineage() != 0 {
-					return nil
-				}
-				return &lostHistories[shard]
-			}
-			rollBack()
-			*isForced = true
-			startNodes(forced)
-			for shard := range core.ShardID(len(f.shards)) {
-				require.True(t, f.commitAmong(isForcedNode, shard, settleTimeout))
-			}
+			f, isForced := forceStartBesideLostQuorum(t, seed, lostRestarts)
+			forced, lost := f.Nodes[:4], f.Nodes[4:]
 			// Without this delay the member list may still lack the lineage, and the lost one then replaces it.
 			keepsMembers := f.Random.IntN(3) > 0
 			if *isForced = false; keepsMembers {
