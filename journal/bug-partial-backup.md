@@ -15,3 +15,13 @@ every backup after a successful restore.
 **Cost.** To reuse a file name for another, unused cluster, move the file away.
 
 **Test.** `TestBackupHasAllShardsAlthoughTheFirstNodeHasAnotherCount` and `TestBackupOfAClusterThatAwaitsItsRestoreReplacesNoEarlierOne`.
+
+## A new cluster that is already in use
+
+An independent model tester let an application server create a session in each shard of the new cluster. The scheduled backup then replaced the only file.
+
+**Fix.** The manifest has the incarnation. A file of another one is replaced only if each of its used shards has been restored here, which the shard's state records.
+
+**Cost.** An operator who abandons the earlier sessions must move their backup away. Files of earlier releases have no incarnation, and keep only the first rule.
+
+**Test.** `TestBackupOfAUsedNewClusterReplacesNoEarlierOne`.

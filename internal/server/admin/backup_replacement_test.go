@@ -13,16 +13,27 @@ import (
 
 func TestBackupOfAClusterThatAwaitsItsRestoreReplacesNoEarlierOne(t *testing.T) {
 	t.Parallel()
-	openArchive := func(backup []byte) *zip.Reader {
-		archive, err := zip.NewReader(bytes.NewReader(backup), int64(len(backup)))
-		require.NoError(t, err)
-		return archive
-	}
 	source, target := startFixture(t, 1, admin.Config{}), startFixture(t, 1, admin.Config{})
 	source.changeSessions(0, 1, source.GetNode(1).CreateSession)
-	backup, empty := source.takeBackup(), openArchive(target.takeBackup())
+	backup, empty := source.takeBackup(), openArchive(t, target.takeBackup())
 	require.NoError(t, api.CheckBackupReplacement(empty, empty))
-	require.ErrorContains(t, api.CheckBackupReplacement(openArchive(backup), empty), "has never held a session")
+	require.ErrorContains(t, api.CheckBackupReplacement(openArchive(t, backup), empty), "has never held a session")
 	require.NoError(t, target.restoreBackup(backup))
-	require.NoError(t, api.CheckBackupReplacement(openArchive(backup), openArchive(target.takeBackup())))
+	require.NoError(t, api.CheckBackupReplacement(openArchive(t, backup), openArchive(t, target.takeBackup())))
+}
+
+func TestBackupOfAUsedNewClusterReplacesNoEarlierOne(t *testing.T) {
+	t.Parallel()
+	source, target := startFixture(t, 1, admin.Config{}), startFixture(t, 1, admin.Config{})
+	source.changeSessions(0, 1, source.GetNode(1).CreateSession)
+	target.changeSessions(0, 2, target.GetNode(1).CreateSession)
+	backup := openArchive(t, source.takeBackup())
+	require.ErrorContains(t, api.CheckBackupReplacement(backup, openArchive(t, target.takeBackup())), "is of another cluster")
+	require.NoError(t, api.CheckBackupReplacement(backup, openArchive(t, source.takeBackup())))
+}
+
+func openArchive(t *testing.T, backup []byte) *zip.Reader {
+	archive, err := zip.NewReader(bytes.NewReader(backup), int64(len(backup)))
+	require.NoError(t, err)
+	return archive
 }

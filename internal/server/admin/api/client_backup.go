@@ -20,6 +20,8 @@ type BackupManifest struct {
 	ClusterID  string    `json:"cluster_id"`
 	ShardCount int       `json:"shard_count"`
 	StartedAt  time.Time `json:"started_at"`
+	// Incarnation is [Cluster.Incarnation].
+	Incarnation string `json:"incarnation,omitempty"`
 }
 
 func formatShardName(shard int) string { return fmt.Sprint("shard-", shard) }
@@ -32,7 +34,7 @@ func (c *Client) WriteBackup(ctx context.Context, output io.Writer) (BackupManif
 	if err != nil {
 		return BackupManifest{}, err
 	}
-	manifest, archive := BackupManifest{cluster.ID, len(cluster.Shards), time.Now().UTC()}, zip.NewWriter(output)
+	manifest, archive := BackupManifest{cluster.ID, len(cluster.Shards), time.Now().UTC(), cluster.Incarnation}, zip.NewWriter(output)
 	encoded, _ := json.Marshal(manifest) // Its fields have no failure case.
 	if err := writeEntry(archive, manifestName, encoded); err != nil {
 		return manifest, err
@@ -52,20 +54,34 @@ func (c *Client) WriteBackup(ctx context.Context, output io.Writer) (BackupManif
 // CheckBackupReplacement returns an error if later is from a new cluster, into which earlier may have yet to be restored.
 func CheckBackupReplacement(earlier, later fs.FS) error {
 	manifest, err := verifyBackup(later)
+	earlierManifest, _ := verifyBackup(earlier) // The readable shards of a damaged file are still protected.
+	isOtherCluster := earlierManifest.Incarnation != "" && manifest.Incarnation != "" && earlierManifest.Incarnation != manifest.Incarnation
 	for shard := range manifest.ShardCount {
-		if !hasHeldSessions(later, shard) && hasHeldSessions(earlier, shard) {
-			return NewError(CodeConflict, "shard %d has never held a session in this cluster, unlike in the existing "+
-				"backup; restore that file first, or move it away", shard)
+		state, cause := loadShard(later, shard), ""
+		if _, isRestored := state.GetRestoreProgress(); !hasHeldSessions(state) {
+			cause = "has never held a session in this cluster, unlike in the existing backup"
+		} else if isOtherCluster && !isRestored {
+			cause = "has not been restored, and the existing backup is of another cluster"
+		}
+		if cause != "" && hasHeldSessions(loadShard(earlier, shard)) {
+			return NewError(CodeConflict, "shard %d %s; restore that file first, or move it away", shard, cause)
 		}
 	}
 	return err
 }
 
-// hasHeldSessions is false for an unreadable shard. A registry's clock advances only while it has sessions.
-func hasHeldSessions(archive fs.FS, shard int) bool {
+// loadShard returns an empty registry for an unreadable shard.
+func loadShard(archive fs.FS, shard int) *registry.Registry {
 	state := registry.New()
-	snapshot, err := fs.ReadFile(archive, formatShardName(shard))
-	return err == nil && state.Restore(snapshot) == nil && (state.GetClockMs() > 0 || len(state.ListSessionIDs()) > 0)
+	if snapshot, err := fs.ReadFile(archive, formatShardName(shard)); err != nil || state.Restore(snapshot) != nil {
+		return registry.New()
+	}
+	return state
+}
+
+// hasHeldSessions relies on a registry's clock advancing only while it has sessions.
+func hasHeldSessions(state *registry.Registry) bool {
+	return state.GetClockMs() > 0 || len(state.ListSessionIDs()) > 0
 }
 
 func writeEntry(archive *zip.Writer, name string, content []byte) error {

@@ -20,6 +20,8 @@ type Cluster struct {
 	Relays   []Relay         `json:"relays"`
 	// FormatVersion is the registry format in use. It rises once no node is Outdated.
 	FormatVersion uint32 `json:"format_version"`
+	// Incarnation distinguishes a cluster from earlier ones with its ID. Releases before format 4 omit it.
+	Incarnation string `json:"incarnation,omitempty"`
 	// RegionProblems says why a cluster in several regions would not survive the loss of one.
 	RegionProblems []string `json:"region_problems,omitempty"`
 }

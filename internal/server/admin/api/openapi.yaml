@@ -534,6 +534,7 @@ components:
         ready: {type: boolean, description: Whether that node has caught up and knows every shard's leader}
         balanced: {type: boolean, description: Whether all replicas and leaders are on their assigned nodes. Others may lead for a running node that cannot}
         format_version: {type: integer, description: The registry format in use. It rises once no node is outdated}
+        incarnation: {type: string, description: Distinguishes a cluster from earlier ones with its ID}
         nodes: {type: array, items: {$ref: "#/components/schemas/SignalingNode"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -64,6 +65,7 @@ func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 		Ready:         status.Ready,
 		Balanced:      status.Balanced,
 		FormatVersion: status.FormatVersion,
+		Incarnation:   strconv.FormatUint(status.Incarnation, 16),
 		Nodes: fetchConcurrently(
 			request.Context(), timeout,
 			status.Members,
