@@ -1,5 +1,8 @@
 // Chat. A message is "ID TEXT" and its receipt is "ID". The SDK's queue does not outlast a reload of its own page, so
 // messages without a receipt are sent again, in order, at the start and in each new epoch. The receiver drops duplicates.
+//
+// The SDK's queue can also continue after messages that a crashed page had not stored. So an ID is "UUID/PREDECESSOR" if
+// an earlier message lacked its receipt, and the receiver drops a message until it has that predecessor.
 
 import type { Attempt, Message, Session, Status } from "../src/index.js";
 import type { ChatEntry, ChatLog } from "./chat-log.js";
@@ -7,12 +10,19 @@ import { createElement, findElement, setEnabled, setText } from "./dom.js";
 
 const MESSAGE_TOPIC = "chat";
 const RECEIPT_TOPIC = "chat-receipt";
+/** Names a predecessor that is not sent again, because it has been delivered, possibly to another device. */
+const DELIVERED_TOPIC = "chat-delivered";
 /** In bytes of UTF-8. With its ID, a text of this size fits one message of the SDK. */
 const MAX_TEXT_SIZE = 16_000;
 /** How long a phone shows a new message over the picture. */
 const RECENT_DURATION_MS = 20_000;
 const RETRY_INTERVAL_MS = 1000;
 const STORAGE_NOTICE = "This browser's storage is full, so closing the browser can lose new messages.";
+
+function parseId(id: string): { uuid: string; predecessor: string | undefined } {
+  const [uuid = "", predecessor] = id.split("/");
+  return { uuid, predecessor };
+}
 
 class Chat {
   private readonly list: HTMLElement = findElement("#messages");
@@ -22,6 +32,8 @@ class Chat {
   private isQueueing: boolean = false;
   /** The IDs of the received messages whose receipts wait until the log is durable. */
   private readonly unconfirmedIds = new Set<string>();
+  /** The UUIDs of the other user's messages that a successor need not wait for. */
+  private readonly knownUuids = new Set<string>();
   private saveTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -29,18 +41,22 @@ class Chat {
     private readonly log: ChatLog,
   ) {
     for (const entry of this.log.entries.values()) this.renderEntry(entry);
+    for (const id of this.log.entries.keys()) this.knownUuids.add(parseId(id).uuid);
     this.resendPending();
   }
 
   sendText(text: string): void {
-    const entry: ChatEntry = { id: crypto.randomUUID(), text, state: "pending" };
+    const previous = this.log.listPending().at(-1);
+    const id = crypto.randomUUID() + (previous ? `/${parseId(previous.id).uuid}` : "");
+    const entry: ChatEntry = { id, text, state: "pending" };
     this.setEntry(entry);
     this.unqueued.push(entry);
     void this.queueEntries();
   }
 
   resendPending(): void {
-    this.unqueued.push(...this.log.listPending().filter((entry: ChatEntry): boolean => !this.unqueued.includes(entry)));
+    // The SDK may be accepting the first entry.
+    this.unqueued.splice(1, Infinity, ...this.log.listPending());
     void this.queueEntries();
   }
 
@@ -48,7 +64,10 @@ class Chat {
     const [id = ""] = text.split(" ", 1);
     const known = this.log.entries.get(id);
     if (topic === RECEIPT_TOPIC && known?.state === "pending") this.setEntry({ ...known, state: "delivered" });
-    if (topic !== MESSAGE_TOPIC) return;
+    if (topic === DELIVERED_TOPIC) this.knownUuids.add(id);
+    const { uuid, predecessor } = parseId(id);
+    if (topic !== MESSAGE_TOPIC || (!known && predecessor && !this.knownUuids.has(predecessor))) return;
+    this.knownUuids.add(uuid);
     this.unconfirmedIds.add(id);
     if (known) void this.saveLog();
     else this.setEntry({ id, text: text.slice(id.length + 1), state: "received" });
@@ -76,6 +95,8 @@ class Chat {
     this.isQueueing = true;
     try {
       for (let entry; (entry = this.unqueued[0]); this.unqueued.shift()) {
+        const { predecessor } = parseId(entry.id);
+        if (predecessor && !this.isPending(predecessor)) await this.session.sendMessage(DELIVERED_TOPIC, predecessor);
         await this.session.sendMessage(MESSAGE_TOPIC, `${entry.id} ${entry.text}`);
       }
     } catch (error: unknown) {
@@ -83,6 +104,10 @@ class Chat {
       if (this.session.status.status !== "ended") setTimeout((): void => void this.queueEntries(), RETRY_INTERVAL_MS);
     }
     this.isQueueing = false;
+  }
+
+  private isPending(uuid: string): boolean {
+    return this.log.listPending().some(({ id }: ChatEntry): boolean => parseId(id).uuid === uuid);
   }
 
   private setEntry(entry: ChatEntry): void {
