@@ -80,4 +80,15 @@ every first file to complete and every session to be healthy again; `TestChecker
 
 "vp8 from chromium to firefox" failed in 9 of 12 runs when six browser tests shared nine cores, and in none of six runs of the suite on 32 cores. All 14
 logged errors were the receiver's own backlog rule: a frame had waited in the decoder for over a second, so it skipped to a keyframe. That is the right
-answer to a starved browser. The test still forbids the message, because a decoder that hangs at a change of size would give the same one.
+answer to a starved browser. The test forbade the message, because a decoder that hangs at a change of size would give the same one.
+
+With three copies on five cores, 6 of 6 runs failed, for that message alone. In 9 of its 15 occurrences the decoder had produced a picture within 0.3 s. In the other six it had been silent for 1.1 to 1.5 s;
+in at least four of those the worker had submitted nothing for as long. So no limit in real time separates a hang from starvation. The skip now has a message of its own, which the calls' tests allow,
+while they still forbid a decoder's error. `decoder.test.ts` finds a hang instead: it submits each frame only after the previous picture, across the same kinds of change.
+It would miss a hang that needs several frames in the decoder.
+
+## Chromium's echo without CPU
+
+`TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart` failed in 2 of 50 runs on saturated cores. The restart was the first guess, and wrong. Counters in a failing run showed
+that Go had echoed 4 of the 5 datagrams that the page had sent in 12 s, from a timer of 10 ms. The page turned every echo and the original into strings to compare them, and the lanes' echoes
+starved its timers. It now compares the bytes natively. The limits are unchanged, and include Chromium's start: with four copies on one core, 9 of 16 runs failed before, and 3 of 16 after.

@@ -59,7 +59,10 @@ export class VideoReceiver {
     try {
       if (header.keyframe) this.configureDecoder(header, payload);
       if (!this.decoder) return queueMicrotask((): void => this.enterEngine().decodeFailed());
-      this.checkBacklog();
+      if (this.isBehind()) {
+        console.warn("galewright: decoding is too slow, so the video skips to a keyframe");
+        return this.requestKeyframe();
+      }
       this.pending.set(header.capturedAt, { pathId, header, submittedAt: performance.now() });
       const type = header.keyframe ? "key" : "delta";
       this.decoder.decode(new EncodedVideoChunk({ type, timestamp: header.capturedAt, data: payload }));
@@ -74,12 +77,10 @@ export class VideoReceiver {
     this.pending.clear();
   }
 
-  private checkBacklog(): void {
+  private isBehind(): boolean {
     const [oldest] = this.pending.values();
     const timeoutMs = this.firstOutputAt === undefined ? FIRST_DECODE_TIMEOUT_MS : DECODE_TIMEOUT_MS;
-    if (oldest && performance.now() - Math.max(oldest.submittedAt, this.firstOutputAt ?? 0) > timeoutMs) {
-      throw new Error(`a frame has waited for over ${timeoutMs} ms`);
-    }
+    return !!oldest && performance.now() - Math.max(oldest.submittedAt, this.firstOutputAt ?? 0) > timeoutMs;
   }
 
   private configureDecoder(header: FrameHeader, keyframe: Uint8Array): void {
@@ -112,6 +113,10 @@ export class VideoReceiver {
 
   private handleFailure(error: unknown): void {
     console.warn(`galewright: the decoder for ${this.configuration?.codec ?? "video"} failed:`, error);
+    this.requestKeyframe();
+  }
+
+  private requestKeyframe(): void {
     this.resetDecoder();
     queueMicrotask((): void => this.enterEngine().decodeFailed());
   }
