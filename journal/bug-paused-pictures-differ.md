@@ -18,3 +18,11 @@ that the element has yet to show, so the page now compares the element's pixels.
 picture, and the ring is on the local picture until the copy arrives.
 
 **Test.** `web/test/browser/paused-picture.test.ts` requires equal time stamps in both pictures.
+
+## The expert's reload
+
+An independent model tester suspected that an expert who reloads during a pause has no picture. That was so: the new page had received no frame, and could show no ring.
+It now asks the technician's page for the JPEG that its predecessor sent, and shows that over the video until the resume. The camera's own picture is never sent, since the
+video is paused. A first attempt took `readyState` for proof of a picture, which sound alone also raises.
+
+**Cost.** One more message of at most 16 KiB for such a reload. If both pages close at once, no copy remains. The same test covers it.

@@ -1,11 +1,13 @@
 // During a pause both users point at one picture. Only the expert's page knows which picture arrived last, so it sends
 // that one back. The latest value of REQUEST_TOPIC is an ID of the pause, or empty while the video runs. An answer is a
-// JPEG image whose topic ends with that ID.
+// JPEG image whose topic ends with that ID. An expert's page that has no picture, as after a reload, sends the ID on
+// MISSING_TOPIC, and gets the answer of its predecessor back.
 
 import type { Message, Session, Settings } from "../src/index.js";
 import type { Preview } from "./preview.js";
 
 const REQUEST_TOPIC = "paused-picture";
+const MISSING_TOPIC = "paused-picture-missing";
 /** The limit of one message. */
 const MAX_IMAGE_BYTES = 16_384;
 const JPEG_QUALITY = 0.6;
@@ -39,9 +41,14 @@ async function encodePicture(video: HTMLVideoElement): Promise<Uint8Array> {
   }
 }
 
+function decodePicture(image: Uint8Array): Promise<ImageBitmap> {
+  return createImageBitmap(new Blob([image.slice()]));
+}
+
 /** The technician's side. */
 export function requestPausedPictures(session: Session, preview: Preview): void {
   let pauseId: string | undefined;
+  let answer: Message | undefined;
   session.on("settings", (settings: Settings): void => {
     const isPaused = isVideoPaused(settings);
     if (pauseId !== undefined && isPaused === (pauseId !== "")) return;
@@ -51,26 +58,58 @@ export function requestPausedPictures(session: Session, preview: Preview): void 
   });
   const isCurrentAnswer = ({ topic }: Message): boolean => !!pauseId && topic === formatAnswerTopic(pauseId);
   const showAnswer = async (message: Message): Promise<void> => {
-    const picture = await createImageBitmap(new Blob([message.data.slice()]));
+    const picture = await decodePicture(message.data);
     if (isCurrentAnswer(message)) preview.showStillPicture(picture);
     picture.close();
   };
   let newestAnswer: Promise<void> = Promise.resolve();
   session.on("message", (message: Message): void => {
+    if (message.topic === MISSING_TOPIC && answer?.topic === formatAnswerTopic(message.text) && isCurrentAnswer(answer))
+      session.sendMessage(answer.topic, answer.data).catch(console.warn);
     if (!isCurrentAnswer(message)) return;
+    answer = message;
     newestAnswer = newestAnswer.then((): Promise<void> => showAnswer(message)).catch(console.warn);
   });
+}
+
+/** Covers the expert's `video` with `picture`, or uncovers it. */
+function setStillPicture(video: HTMLVideoElement, picture: ImageBitmap | undefined): void {
+  document.querySelector("#still")?.remove();
+  if (picture) {
+    const { width, height } = picture;
+    const canvas = Object.assign(document.createElement("canvas"), { id: "still", width, height });
+    canvas.getContext("2d")?.drawImage(picture, 0, 0);
+    video.after(canvas);
+  }
+  // The pointers follow the picture's shape.
+  video.dispatchEvent(new Event("resize"));
 }
 
 /** The expert's side. `video` plays the call. */
 export function servePausedPictures(session: Session, video: HTMLVideoElement): void {
   let [pauseId, isPaused, isSending, checkedPixels, sentPixels] = ["", false, false, "", ""];
+  /** The JPEG image that the technician's page has returned. */
+  let returnedImage: Uint8Array | undefined;
+  // Sound alone also raises readyState.
+  const hasPicture = (): boolean => video.readyState >= video.HAVE_CURRENT_DATA && video.videoWidth > 0;
+  const showReturnedImage = async (image: Uint8Array): Promise<void> => {
+    returnedImage = image;
+    const picture = await decodePicture(image);
+    if (returnedImage === image) setStillPicture(video, picture);
+    picture.close();
+  };
   session.on("settings", (settings: Settings): void => void (isPaused = isVideoPaused(settings)));
-  session.on("message", ({ topic, text }: Message): void => {
-    if (topic === REQUEST_TOPIC && text !== pauseId) [pauseId, sentPixels] = [text, ""];
+  session.on("message", ({ topic, text, data }: Message): void => {
+    if (topic === formatAnswerTopic(pauseId) && !hasPicture()) showReturnedImage(data).catch(console.warn);
+    if (topic !== REQUEST_TOPIC || text === pauseId) return;
+    [pauseId, sentPixels] = [text, ""];
+    if (pauseId === "" || hasPicture()) return;
+    if (returnedImage) session.sendMessage(formatAnswerTopic(pauseId), returnedImage).catch(console.warn);
+    else session.sendMessage(MISSING_TOPIC, pauseId).catch(console.warn);
   });
   setInterval((): void => {
-    if (!isPaused || pauseId === "" || isSending || video.readyState < video.HAVE_CURRENT_DATA) return;
+    if (returnedImage && (pauseId === "" || hasPicture())) setStillPicture(video, (returnedImage = undefined));
+    if (!isPaused || pauseId === "" || isSending || !hasPicture()) return;
     const previousPixels = checkedPixels;
     checkedPixels = samplePixels(video);
     if (checkedPixels !== previousPixels || checkedPixels === sentPixels) return;

@@ -16,8 +16,15 @@ interface Position {
   isHeld: boolean;
 }
 
+/** A still picture of ./paused-picture.ts may cover `video`. */
+function getPictureSize(video: HTMLVideoElement): { width: number; height: number } {
+  return document.querySelector<HTMLCanvasElement>("#still") ?? { width: video.videoWidth, height: video.videoHeight };
+}
+
 /** Returns the part of `video` that the picture covers, relative to the element. */
-function getPictureBox({ videoWidth, videoHeight, clientWidth, clientHeight }: HTMLVideoElement): DOMRect {
+function getPictureBox(video: HTMLVideoElement): DOMRect {
+  const { clientWidth, clientHeight } = video;
+  const { width: videoWidth, height: videoHeight } = getPictureSize(video);
   const scale = Math.min(clientWidth / videoWidth, clientHeight / videoHeight);
   const [width, height] = [videoWidth * scale, videoHeight * scale];
   return new DOMRect((clientWidth - width) / 2, (clientHeight - height) / 2, width, height);
@@ -60,7 +67,7 @@ class Marker {
 
   private renderRing(): void {
     const { element, position, video } = this;
-    element.hidden = !position || video.videoWidth === 0;
+    element.hidden = !position || getPictureSize(video).width === 0;
     if (!position) return;
     const { left, top, width, height } = getPictureBox(video);
     Object.assign(element.style, { left: `${left + position.x * width}px`, top: `${top + position.y * height}px` });

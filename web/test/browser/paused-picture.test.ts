@@ -20,12 +20,15 @@ async function readCaptureTime({ page }: CallPage, selector: string): Promise<nu
   return Number(await page.evaluate(`${PICTURE_TIME_SCRIPT} readPictureTime("${selector}")`));
 }
 
-async function checkPausedPictures(environment: Environment, reopensCamera: boolean): Promise<void> {
+async function checkPausedPictures(environment: Environment): Promise<void> {
   const { field, expert } = await startCall(environment);
   let [expertTime, fieldTime] = [0, 0];
-  const waitForSamePicture = (situation: string): Promise<boolean> =>
+  const waitForSamePicture = (situation: string, expertSelector: string = "#remote"): Promise<boolean> =>
     waitUntil(`both pages show the same picture after ${situation}`, async (): Promise<boolean> => {
-      [expertTime, fieldTime] = [await readCaptureTime(expert, "#remote"), await readCaptureTime(field, "#preview")];
+      [expertTime, fieldTime] = [
+        await readCaptureTime(expert, expertSelector),
+        await readCaptureTime(field, "#preview"),
+      ];
       return expertTime > 0 && expertTime === fieldTime;
     }).finally((): void => environment.appendLog("test", `capture times: expert ${expertTime}, field ${fieldTime}`));
 
@@ -39,13 +42,19 @@ async function checkPausedPictures(environment: Environment, reopensCamera: bool
   await field.waitForElement("#take-photo:enabled");
   await waitForSamePicture("a reload");
 
-  if (reopensCamera) {
-    await field.page.evaluate(`setDeviceFault("video", "NotReadableError")`);
-    await field.waitForElement("#take-photo:disabled");
-    await field.page.evaluate(`setDeviceFault("video", "")`);
-    await field.waitForElement("#take-photo:enabled");
-    await waitForSamePicture("the camera has reopened");
+  await field.page.evaluate(`setDeviceFault("video", "NotReadableError")`);
+  await field.waitForElement("#take-photo:disabled");
+  await field.page.evaluate(`setDeviceFault("video", "")`);
+  await field.waitForElement("#take-photo:enabled");
+  await waitForSamePicture("the camera has reopened");
+
+  for (const [name, { page }] of Object.entries({ expert, field })) {
+    await page.reload();
+    await expert.waitForElement("#still");
+    await waitForSamePicture(`a further reload of the ${name} page`, "#still");
   }
+  await field.page.click("#preview");
+  await expert.waitForElement("#remote-pointer:not([hidden])");
 
   const resumeTime = Date.now();
   await expert.clickButton("Resume video");
@@ -53,6 +62,7 @@ async function checkPausedPictures(environment: Environment, reopensCamera: bool
     const captureTimes = await Promise.all([readCaptureTime(field, "#preview"), readCaptureTime(expert, "#remote")]);
     return Math.min(...captureTimes) > resumeTime + 1000;
   });
+  await expert.waitForElement("#stage:not(:has(#still))");
   await expert.page.evaluate(DELAY_PICTURES_SCRIPT);
   await field.clickButton("Pause video");
   await sleep(2 * PICTURE_DELAY_MS);
@@ -65,10 +75,6 @@ void describe("a paused call", PARALLEL, (): void => {
     ["firefox", "chromium"],
   ] as const) {
     test(`shows one picture to a technician in ${field} and an expert in ${expert}`, (): Promise<void> =>
-      // In Firefox, the synthetic "ended" event of setDeviceFault does not make the page reopen the camera.
-      Environment.run(
-        (environment: Environment): Promise<void> => checkPausedPictures(environment, field === "chromium"),
-        { browsers: { field, expert } },
-      ));
+      Environment.run(checkPausedPictures, { browsers: { field, expert } }));
   }
 });

@@ -95,6 +95,16 @@ export function installFakeDevices(): void {
       ...(constraints.video && { fake: true }),
     });
     const tracks = [...stream.getAudioTracks(), ...stream.getVideoTracks().map(wrapCamera)];
+    for (const track of tracks) {
+      // Firefox does not deliver a script's events to the listeners of a track, so they are also registered here.
+      const events = new EventTarget();
+      const addListener = track.addEventListener.bind(track);
+      track.addEventListener = (...values: Parameters<EventTarget["addEventListener"]>): void => {
+        addListener(...(values as Parameters<typeof addListener>));
+        events.addEventListener(...values);
+      };
+      track.dispatchEvent = events.dispatchEvent.bind(events);
+    }
     openedTracks.push(...tracks);
     return new MediaStream(tracks);
   };
