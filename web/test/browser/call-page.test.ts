@@ -105,36 +105,42 @@ describe("the call page", PARALLEL, (): void => {
       { initScript: "", browsers: { field: "chromium", expert: "chromium" } },
     ));
 
-  test("each device is reopened alone, without overriding mute", (): Promise<void> =>
-    Environment.run(
-      async (environment: Environment): Promise<void> => {
-        const [field, expert] = await Promise.all([
-          CallPage.open(environment, "field", BLANK_URL),
-          CallPage.open(environment, "expert"),
-        ]);
-        await field.page.evaluate('setDeviceFault("audio", "NotAllowedError")');
-        await field.page.goto(formatLink(environment, environment.issueToken("field")));
-        await Promise.all([field.waitForText("may not use the microphone"), waitForFreshVideo(expert.page)]);
-        await field.page.evaluate('setDeviceFault("audio", ""); setDeviceFault("video", "NotReadableError")');
-        await Promise.all([
-          field.waitForText("The camera does not start"),
-          expert.waitForText("camera gives no picture"),
-        ]);
-        await expert.waitForSound();
+  for (const browser of ["chromium", "firefox"] as const) {
+    test(`${browser} reopens each device alone, without overriding mute`, (): Promise<void> =>
+      Environment.run(
+        async (environment: Environment): Promise<void> => {
+          const [field, expert] = await Promise.all([
+            CallPage.open(environment, "field", BLANK_URL),
+            CallPage.open(environment, "expert"),
+          ]);
+          await field.page.evaluate('setDeviceFault("audio", "NotAllowedError")');
+          await field.page.goto(formatLink(environment, environment.issueToken("field")));
+          await Promise.all([field.waitForText("may not use the microphone"), waitForFreshVideo(expert.page)]);
+          await field.page.evaluate('setDeviceFault("audio", ""); setDeviceFault("video", "NotReadableError")');
+          await Promise.all([
+            field.waitForText("The camera does not start"),
+            expert.waitForText("camera gives no picture"),
+          ]);
+          await expert.waitForSound();
 
-        await field.clickButton("Mute");
-        await field.page.evaluate('setDeviceFault("audio", "NotFoundError")');
-        await field.waitForText("No microphone is connected");
-        await field.page.evaluate('setDeviceFault("audio", ""); setDeviceFault("video", "")');
-        await field.waitForElement("section:has(#device-notice[hidden])");
-        const reopenedTime = Date.now() + 500;
-        await waitForFreshVideo(expert.page);
-        assert.equal(await expert.hasSoundSince(reopenedTime), false);
-        await field.clickButton("Unmute");
-        await expert.waitForSound();
-      },
-      { browsers: { field: "chromium" } },
-    ));
+          await field.clickButton("Mute");
+          await field.page.evaluate('setDeviceFault("audio", "NotFoundError")');
+          await field.waitForText("No microphone is connected");
+          await field.page.evaluate('setDeviceFault("audio", ""); setDeviceFault("video", "")');
+          await field.waitForElement("section:has(#device-notice[hidden])");
+          const reopenedTime = Date.now() + 500;
+          await waitForFreshVideo(expert.page);
+          assert.equal(await expert.hasSoundSince(reopenedTime), false);
+          await field.clickButton("Unmute");
+          await expert.waitForSound();
+        },
+        {
+          browsers: { field: browser },
+          // The SDK retries a denied device by itself only once the site has the permission.
+          firefoxPreferences: { "permissions.default.microphone": 1 },
+        },
+      ));
+  }
 
   test("the camera is switched, and a photo has its full resolution", (): Promise<void> =>
     Environment.run(

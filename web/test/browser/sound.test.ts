@@ -67,6 +67,8 @@ void describe("sound", PARALLEL, (): void => {
           await expert.page.evaluate("sdkContext.suspend()");
           await expectSoundBothWays();
 
+          // Chromium recovers from the loss of its audio device only through an interface that Safari's mode removes.
+          if (browser === "chromium" && process.env.GALEWRIGHT_BROWSER === "safari-interfaces") return;
           await card.unplugHeadset();
           // Firefox does not tell a page that its output has no device.
           await waitForReason(field, browser === "chromium" ? "speaker_stalled" : "audio_stalled");
@@ -77,8 +79,6 @@ void describe("sound", PARALLEL, (): void => {
         },
         {
           browsers: { field: "chromium", expert: browser },
-          // Chromium recovers from the loss of its audio device only through an interface that Safari lacks.
-          hasSafariInterfaces: false,
           soundCardRoles: ["expert"],
           initScript: KEEP_CONTEXT_SCRIPT + bundlePageScript("probe"),
         },
