@@ -146,9 +146,6 @@ type Heartbeat struct {
 	PictureShownAtMs int64 `protobuf:"varint,16,opt,name=picture_shown_at_ms,json=pictureShownAtMs,proto3" json:"pictureShownAtMs,omitempty"`
 	// With picture_age_ms from the field peer: the heartbeat that named that picture was so late that others may have followed.
 	IsPictureAgeLate bool `protobuf:"varint,17,opt,name=is_picture_age_late,json=isPictureAgeLate,proto3" json:"isPictureAgeLate,omitempty"`
-	// From the field peer: the oldest freeze that a replaced instance of the expert may not have reported, dated by the
-	// field peer's clock. The expert echoes its started_at_ms as a receipt.
-	RelayedFreeze *Freeze `protobuf:"bytes,27,opt,name=relayed_freeze,json=relayedFreeze,proto3" json:"relayedFreeze,omitempty"`
 	// The sender cannot play the audio that it receives.
 	SpeakerStalled bool `protobuf:"varint,11,opt,name=speaker_stalled,json=speakerStalled,proto3" json:"speakerStalled,omitempty"`
 	// From the field peer: the local interface of its best route, for freeze reports.
@@ -266,13 +263,6 @@ func (x *Heartbeat) GetIsPictureAgeLate() bool {
 		return x.IsPictureAgeLate
 	}
 	return false
-}
-
-func (x *Heartbeat) GetRelayedFreeze() *Freeze {
-	if x != nil {
-		return x.RelayedFreeze
-	}
-	return nil
 }
 
 func (x *Heartbeat) GetSpeakerStalled() bool {
@@ -464,7 +454,6 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.IntentReceipt = protobuf_go_lite.CloneVTValue(m.IntentReceipt)
 	r.PictureAgeMs = protobuf_go_lite.ClonePtr(m.PictureAgeMs)
 	r.UnreportedFreeze = protobuf_go_lite.CloneVTValue(m.UnreportedFreeze)
-	r.RelayedFreeze = protobuf_go_lite.CloneVTValue(m.RelayedFreeze)
 	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -644,9 +633,6 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.SpeechFloor != that.SpeechFloor {
-		return false
-	}
-	if !protobuf_go_lite.IsEqualVT(this.RelayedFreeze, that.RelayedFreeze) {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
@@ -901,18 +887,6 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
-	}
-	if m.RelayedFreeze != nil {
-		size, err := m.RelayedFreeze.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xda
 	}
 	if m.SpeechFloor != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SpeechFloor))
@@ -1258,10 +1232,6 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SpeechFloor)
-	if m.RelayedFreeze != nil {
-		l = m.RelayedFreeze.SizeVT()
-		n += protobuf_go_lite.SizeMessage(2, l)
-	}
 	if m.DeviceChoices != nil {
 		l = m.DeviceChoices.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -1703,21 +1673,6 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 27:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayedFreeze", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			if m.RelayedFreeze == nil {
-				m.RelayedFreeze = &Freeze{}
-			}
-			if err := m.RelayedFreeze.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeviceChoices", wireType)
