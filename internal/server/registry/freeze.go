@@ -155,7 +155,10 @@ func (m *mutation) recordReportedFreezes(role wire.Role, report *wire.RecordFree
 
 func (m *mutation) recordReportedFreeze(freeze *wire.Freeze) {
 	log := m.session.Freezes
-	freeze.StartErrorMs = nil
+	if freeze.StartErrorMs = nil; freeze.IsApproximate && freeze.GetAbsenceMs() > 0 && freeze.EndedBy != wire.FreezeEnd_EXPERT_LEFT {
+		// The expert is unsure of the last picture, with which the absence starts.
+		freeze.IsApproximate, freeze.StartErrorMs = false, new(uint32(math.MaxUint32))
+	}
 	endedAtMs := m.session.EndedAtMs - log.EndedClockOffsetMs
 	if m.session.HasEnded() && freeze.Unfinished && freeze.GetEndedAtMs() > endedAtMs {
 		// The expert has waited until it learned of the end.
