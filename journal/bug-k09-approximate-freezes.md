@@ -81,10 +81,19 @@ A new leader also trusted that no picture had followed a stored rejoin, although
 
 **Tests.** `TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact`, `TestSleepThatStopsTheExpertsClockIsAFreeze`, `TestSharedClocksAgreeWhateverTheirStartsAndWallClocks`.
 
+## Both programs die
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Two freezes were one record although a heartbeat had left between them, as in seed 1318 | A new instance withheld its first picture's time for 0.5 s, so that the field peer would keep the earlier one | It does not wait if the field peer has none. The heartbeat also says whether the first freeze's start is unknown, so that the leader's estimate still supplies it | `TestHeartbeatSeparatesTwoFreezesAlthoughTheTechnicianKnowsNoEarlierPicture` |
+| Both devices lost power after 61 s without signaling, and that minute of moving picture was part of a record marked `approximate` | Only the leader had a date | The expert stores its newest picture every 1.5 s while no node has answered for 4.5 s | `TestFreezeIsWithinTheToleranceIfBothDevicesLosePower` |
+
+**Cost.** Those writes, in a working call without signaling. Such a record stays marked.
+
 ## Open
 
 | Case | Argument | Test that is expected to fail |
 |---|---|---|
-| The expert dies milliseconds after the only picture between two freezes, which become one record | No disk or message differs from a run without that picture. Only a write before each such picture is shown could, and a crash after the write would then be wrong the other way. The random test joins such gaps | `TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords` |
+| The expert dies milliseconds after the only picture between two freezes, which become one record | No disk or message differs from a run without that picture. Only a write before each such picture is shown could, and a crash after the write would then be wrong the other way. The record says what is known: it is `estimated`, and its start and end are those of the two gaps together. The random test joins such gaps | `TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords` |
 | The expert and every node restart in one freeze, and the nodes return with another wall time | No monotonic clock of the expert or the cluster spans the freeze. The expert's wall clock disagrees with the nodes', as it does when the expert's own has stepped, which is likelier after a restart. A surviving field peer could decide, but that was not built | `TestFreezeThatSpansARestartOfTheExpertAndOfEveryNodeWithAnotherTimeIsExact` |
-| Both devices lose power in a working call | Nobody knows whether pictures followed the last report, unless the expert writes to disk throughout every call. A write every 1.5 s passed this test, but one of 300 random runs then recorded 19 s of moving picture without a mark, so it was dropped | `TestFreezeIsExactIfBothDevicesLosePower` |
+| Both devices lose power in a working call | The record is within 2 s, but must keep its mark. A run in which the expert's disk and signaling failed a minute earlier leaves the same disks and reports, with a minute more of pictures. An unmarked write every 1.5 s recorded 19 s of moving picture in one of 300 random runs for that reason. If signaling fails less than 4.5 s before the power, the start can be 3.5 s early; if the leader fails with both devices, it is unknown. Writing throughout every call would close those two, and was judged too costly | `TestFreezeIsExactIfBothDevicesLosePower` |

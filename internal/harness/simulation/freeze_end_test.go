@@ -163,20 +163,74 @@ func TestUnreportedFreezesOutliveBothPrograms(t *testing.T) {
 	})
 }
 
+// restartAroundOnePicture restarts the expert twice. Nothing that follows the picture in between leaves its device.
+func restartAroundOnePicture(sim *simulator, s *session) {
+	s.expert.restartProgram(4*time.Second, true)
+	for pictureCount := len(s.pictures); len(s.pictures) == pictureCount; {
+		sim.RunFor(100 * time.Microsecond)
+		if s.expert.getNewestInstance().decodedAt != 0 {
+			s.expert.corruptDatagram = func([]byte) []byte { return nil }
+		}
+	}
+	s.expert.restartProgram(4*time.Second, true)
+	s.expert.corruptDatagram = nil
+}
+
 func TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords(t *testing.T) {
 	knownissue.ExpectFailure(t, "the records differ from the gaps")
-	checkExactRecords(t, func(sim *simulator, s *session) {
-		s.expert.restartProgram(4*time.Second, true)
-		for pictureCount := len(s.pictures); len(s.pictures) == pictureCount; {
-			sim.RunFor(100 * time.Microsecond)
-			// The heartbeat that follows the picture is lost.
-			if s.expert.getNewestInstance().decodedAt != 0 {
-				s.expert.corruptDatagram = func([]byte) []byte { return nil }
-			}
+	checkExactRecords(t, restartAroundOnePicture)
+}
+
+func TestFreezesAroundOnePictureThatNobodySurvivesAreCoveredByAnEstimate(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		restartAroundOnePicture(sim, s)
+		sim.RunFor(15 * time.Second)
+		gaps, records := s.listPictureGaps(0), s.listFreezeRecords()
+		if assert.Len(t, gaps, 2) && assert.Len(t, records, 1) {
+			assert.True(t, records[0].Estimated)
+			assert.Empty(t, compareGaps([]pictureGap{{gaps[0].start, gaps[1].end}}, sim.convertFreezes(records), nil))
 		}
-		s.expert.restartProgram(4*time.Second, true)
-		s.expert.corruptDatagram = nil
 	})
+}
+
+func TestHeartbeatSeparatesTwoFreezesAlthoughTheTechnicianKnowsNoEarlierPicture(t *testing.T) {
+	for _, storesStart := range []bool{true, false} {
+		runSession(t, func(sim *simulator, s *session) {
+			if sim.RunFor(joinDuration); storesStart {
+				sim.runFault(3*time.Second, failMedia(sim, s.field))
+			}
+			s.restartBothPrograms(4 * time.Second)
+			s.expert.maxDiskDelay = time.Minute
+			pictureCount := len(s.pictures)
+			sim.RunUntil(10*time.Second, func() bool { return len(s.pictures) > pictureCount })
+			sim.RunFor(100 * time.Millisecond)
+			s.expert.maxDiskDelay = healthyDiskDelay
+			s.expert.restartProgram(4*time.Second, true)
+			sim.RunFor(15 * time.Second)
+			assert.Len(t, s.listFreezeRecords(), 2)
+			assert.Empty(t, compareGaps(s.listPictureGaps(0), sim.convertFreezes(s.listFreezeRecords()), nil))
+		})
+	}
+}
+
+// TestFreezeIsWithinTheToleranceIfBothDevicesLosePower applies the tolerance although the record is marked.
+func TestFreezeIsWithinTheToleranceIfBothDevicesLosePower(t *testing.T) {
+	for _, outage := range []time.Duration{0, 7 * time.Second, 20 * time.Second, 61 * time.Second} {
+		for delay := time.Duration(0); delay < wire.ReportInterval; delay += 700 * time.Millisecond {
+			runSession(t, func(sim *simulator, s *session) {
+				sim.RunFor(joinDuration + delay)
+				restoreField := s.field.impairLinks(bothDirections, signalingBlackout)
+				sim.runFault(outage, s.expert.impairLinks(bothDirections, signalingBlackout))
+				s.field.crashDevice(true)
+				restoreField()
+				s.expert.restartProgram(10*time.Second, true)
+				s.field.startInstance()
+				sim.RunFor(15 * time.Second)
+				assert.Empty(t, compareGaps(s.listPictureGaps(0), sim.convertFreezes(s.listFreezeRecords()), nil), "after an outage of %v", outage)
+			})
+		}
+	}
 }
 
 func TestFreezeIsExactIfBothDevicesLosePower(t *testing.T) {

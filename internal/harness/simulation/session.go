@@ -41,12 +41,6 @@ func (sim *simulator) drawSessionConfig() sessionConfig {
 	if sim.drawBool(0.3) {
 		drawn.speech = scenario.Speech{Format: sparseSpeech, MaxDelay: drawElement(sim, 0, 0, time.Second)}
 	}
-	if slices.ContainsFunc(slices.Concat(drawn.fieldUplinks, drawn.expertUplinks), func(uplink uplinkConfig) bool {
-		return uplink.cost == wire.CostMetered
-	}) {
-		// A new address could otherwise leave only a metered route for good, on which files rightly wait.
-		drawn.hasFixedCandidates = false
-	}
 	return drawn
 }
 

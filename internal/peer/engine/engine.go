@@ -73,6 +73,10 @@ type Engine struct {
 	planner  *paths.Planner
 	backoff  *paths.Backoff
 	failures paths.Failures
+	// freeCreationCount counts the working paths that the server has retired, whose replacements the backoff ignores.
+	freeCreationCount int
+	// meteredSince is when files began to wait for an uplink that is not metered, or 0.
+	meteredSince time.Duration
 
 	source                  *video.Source
 	sink                    video.Sink

@@ -11,8 +11,8 @@ import (
 // maxPictureAge bounds the age of a picture in a heartbeat. A session expires after that long without its peers.
 const maxPictureAge = 24 * time.Hour
 
-// maxUnreportedFreezeSize bounds what the field peer repeats in its heartbeats. It holds the times, cause and source.
-const maxUnreportedFreezeSize = 24
+// maxUnreportedFreezeSize bounds what the field peer repeats in its heartbeats. It holds the times, cause, source and marks.
+const maxUnreportedFreezeSize = 28
 
 // maxWitnessDelay is the age of a heartbeat from which the heartbeats and frames that are still on their way can hold
 // pictures for longer than the tolerance of a record.
@@ -56,7 +56,11 @@ func (e *Engine) fillPictureAge(now time.Duration, heartbeat *wire.Heartbeat) {
 }
 
 func (e *Engine) handlePictureAge(heartbeat *wire.Heartbeat) {
-	if heartbeat == nil || heartbeat.PictureAgeMs == nil {
+	if heartbeat == nil {
+		return
+	}
+	if heartbeat.PictureAgeMs == nil {
+		e.freezes.SetNoEarlierPicture()
 		return
 	}
 	age := min(time.Duration(*heartbeat.PictureAgeMs)*time.Millisecond, maxPictureAge)
@@ -211,7 +215,7 @@ func (e *Engine) storeFreezes() {
 	}
 	progress := freezes.Progress{
 		Now: e.now, AnsweredAt: e.delivery.AnsweredAt, Generation: e.authority.GetGeneration(),
-		IsStopping: e.lifecycle == stopped,
+		NodeSilence: e.now - e.channel.GetHeardAt(), IsStopping: e.lifecycle == stopped,
 	}
 	if e.freezes.UpdateState(e.state.PeerState, progress) {
 		e.state.markChanged()

@@ -76,13 +76,24 @@ func (e *Engine) SetPreferredBackup(uplink string) { e.plane.SetPreferredBackup(
 // SetMeteredFilesAllowed states whether files may use metered uplinks.
 func (e *Engine) SetMeteredFilesAllowed(allowed bool) { e.plane.SetMeteredFilesAllowed(allowed) }
 
+// maxFreeCreationCount is the most relay paths that a session keeps.
+const maxFreeCreationCount = 2
+
 // synchronizePaths makes the open paths those of the grant in force.
 func (e *Engine) synchronizePaths() {
 	var grant *wire.Grant
 	if e.usesPaths() {
 		grant = e.authority.GetGrant()
 	}
-	if e.paths.Synchronize(e.now, grant, e.authority.GetNewest()) {
+	for _, path := range e.paths.ListPaths(e.plane.GetAnsweredAt) {
+		if !path.Retired && path.AnsweredAt != 0 && grant.FindPath(wire.PathID(path.Id)).GetRetired() {
+			e.freeCreationCount = min(e.freeCreationCount+1, maxFreeCreationCount)
+		}
+	}
+	switch hasOpened := e.paths.Synchronize(e.now, grant, e.authority.GetNewest()); {
+	case hasOpened && e.freeCreationCount > 0:
+		e.freeCreationCount--
+	case hasOpened:
 		e.backoff.RecordCreation(e.now)
 	}
 	e.plane.SetPaths(e.now, e.paths.ListGranted())

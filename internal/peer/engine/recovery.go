@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
@@ -13,6 +14,9 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
+
+// Files that wait on a metered uplink cause a new direct path after meteredPathDelay, and then in each meteredPathInterval.
+const meteredPathDelay, meteredPathInterval = 15 * time.Second, 4 * time.Minute
 
 func (e *Engine) requestJoin() {
 	if e.authority.IsPeerAbsent() {
@@ -156,8 +160,10 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path,
 		}
 		e.planner.IsLinkNarrow = e.delivery.IsNarrow
 		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, evidencePath)
-		if decision.Step > wire.Step_WAIT && e.channel.LacksRelay(slotAdmittedBegin) && e.canCreatePath(wire.PathKind_DIRECT) {
-			replaceDirectSpare(&plan, open)
+		// A further step would cancel the one that waits for a relay with capacity, whereas a spare path changes no epoch.
+		isStepRefused := decision.Step > wire.Step_WAIT && e.channel.LacksRelay(slotAdmittedBegin)
+		if (e.trackMeteredWait(open) || isStepRefused) && e.canCreatePath(wire.PathKind_DIRECT) {
+			replaceDirectSpare(&plan, open, evidencePath)
 		}
 	}
 	// Each request changes the grant that the next one would name, so they go one at a time.
@@ -178,14 +184,26 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path,
 	}
 }
 
-// replaceDirectSpare makes plan try a new direct path while an overdue step waits for a relay with capacity.
-// A further step would cancel that request, whereas a spare path changes no epoch.
-func replaceDirectSpare(plan *paths.Plan, open []paths.Path) {
-	plan.AddDirect = true
-	for _, path := range open {
-		if path.Kind == wire.PathKind_DIRECT && !path.InUse {
-			plan.Drop = wire.PathID(path.Id)
-		}
+// trackMeteredWait reports whether waiting files are due for a new direct path. A transport that cannot gather
+// candidates again finds an unmetered uplink with a new address only that way.
+func (e *Engine) trackMeteredWait(open []paths.Path) (isDue bool) {
+	if e.getFileHealth().Backpressure != wire.Reason_METERED_UPLINK {
+		e.meteredSince = 0
+		return false
+	}
+	e.meteredSince = cmp.Or(e.meteredSince, e.now)
+	return e.now-e.meteredSince >= meteredPathDelay && !slices.ContainsFunc(open, func(path paths.Path) bool {
+		return path.Kind == wire.PathKind_DIRECT && path.OpenedAt > max(e.meteredSince, e.now-meteredPathInterval)
+	})
+}
+
+// replaceDirectSpare makes plan try a new direct path, unless the spare one is evidencePath.
+func replaceDirectSpare(plan *paths.Plan, open []paths.Path, evidencePath wire.PathID) {
+	index := slices.IndexFunc(open, func(path paths.Path) bool { return path.Kind == wire.PathKind_DIRECT && !path.InUse })
+	if index < 0 {
+		plan.AddDirect = true
+	} else if spare := wire.PathID(open[index].Id); spare != evidencePath {
+		plan.Drop = spare
 	}
 }
 

@@ -107,6 +107,8 @@ func (c *checker) checkSettings() {
 				ended := c.FindStatusTimes(instance, wire.Status_ENDED)
 				on, off = on.Subtract(ended), off.Subtract(ended)
 			}
+			// A leave on a second device mutes and pauses the first until the registry has it.
+			off = off.Subtract(c.FindChoiceTimes(chosen.user, scenario.Leave, "", 0))
 			isOff := func(settings history.Settings) bool { return !isOn(settings) }
 			c.reportTimesf(instance, c.findSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user",
 				chosen.set, chosen.user)

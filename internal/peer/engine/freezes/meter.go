@@ -117,7 +117,7 @@ func NewMeter(now time.Duration, wallOriginMs int64, startCount uint64, state *w
 // GetPictureAge returns the time since the newest picture or other evidence of this instance; false if it has had none,
 // or if the field peer must still keep the time of an earlier instance's picture.
 func (m *Meter) GetPictureAge(now time.Duration) (time.Duration, bool) {
-	isMeasuring := m.phase == measuring && (m.earlier.isWitnessed || !m.ended.GetSpansRestart())
+	isMeasuring := m.phase == measuring && (m.earlier.isWitnessed || m.earlier.isWitnessAbsent || !m.ended.GetSpansRestart())
 	// The receipt of the field peer's leave describes the last freeze.
 	return now - m.evidenceAt, isMeasuring || m.hasPeerLeft && len(m.measured) > 0
 }

@@ -22,11 +22,10 @@ func (m *Meter) HandleDescription(now, shownAt time.Duration, unreported *wire.F
 		m.described = nil
 	case m.newestDescribed != nil && (start+duration/2).Milliseconds() < m.newestDescribed.GetEndedAtMs():
 		// Every heartbeat repeats the newest freeze.
+	case unreported.IsStartUnknown:
+		// Only the expert's report can take the start from the leader's estimate.
 	case len(m.described) < maxQueueLength && isPlausible(unreported) && duration >= wire.MinFreezeDuration:
-		m.newestDescribed = newEstimate(start, start+duration, unreported.Cause, unreported.Source)
-		if unreported.Unfinished {
-			m.newestDescribed.Unfinished, m.newestDescribed.EndedBy = true, wire.FreezeEnd_CALL_ENDED
-		}
+		m.newestDescribed = newDescribedEstimate(start, unreported)
 		m.described = append(m.described, m.newestDescribed)
 	}
 }

@@ -24,6 +24,8 @@ type predecessor struct {
 	witnessedAt time.Duration
 	// isWitnessLate is wire.Heartbeat.IsPictureAgeLate.
 	isWitnessed, isWitnessLate bool
+	// isWitnessAbsent is true once the field peer has shown that it knows no earlier picture.
+	isWitnessAbsent bool
 	// witnessedFreeze is wire.Heartbeat.UnreportedFreeze, or nil.
 	witnessedFreeze *wire.Freeze
 }
@@ -45,6 +47,9 @@ func (m *Meter) SetEarlierPicture(shownAt time.Duration, unreported *wire.Freeze
 	}
 }
 
+// SetNoEarlierPicture follows a heartbeat in which the field peer dates no picture.
+func (m *Meter) SetNoEarlierPicture() { m.earlier.isWitnessAbsent = true }
+
 // DescribeUnreported returns wire.Heartbeat.UnreportedFreeze, with which the field peer can
 // make up for a store that is lost, or that had not been written yet.
 func (m *Meter) DescribeUnreported() *wire.Freeze {
@@ -61,6 +66,7 @@ func (m *Meter) DescribeUnreported() *wire.Freeze {
 	return &wire.Freeze{
 		StartedAtMs: newest.StartedAtMs - m.evidenceAt.Milliseconds(), DurationMs: newest.DurationMs,
 		Cause: newest.Cause, Source: newest.Source, Unfinished: newest.Unfinished,
+		IsStartUnknown: newest.IsStartUnknown, IsApproximate: newest.IsApproximate,
 	}
 }
 
@@ -118,7 +124,8 @@ func (p *predecessor) buildRestartFreeze(end time.Duration, originMs int64) *wir
 	}
 	freeze := newEstimate(start, end, wire.Reason_REPLACED, wire.FreezeSource_EXPERT_AWAY)
 	// Later pictures may have followed until this instance started, or even after that on another device.
-	freeze.IsApproximate = p.isWitnessLate && start == p.witnessedAt && (p.generation == 0 || p.startedAt-start > tolerance)
+	freeze.IsApproximate = p.isWitnessLate && start == p.witnessedAt && (p.generation == 0 || p.startedAt-start > tolerance) ||
+		!p.isWitnessed && p.gap.GetIsApproximate()
 	switch freeze.IsStartUnknown = !isKnown && !isAbsence; {
 	case isAbsence:
 		freeze.AbsenceMs = new(convertToMilliseconds(p.startedAt - leftAt))
@@ -132,8 +139,7 @@ func (p *predecessor) buildRestartFreeze(end time.Duration, originMs int64) *wir
 func (p *predecessor) listUnrecorded(originMs int64) (freezes []*wire.Freeze) {
 	if witnessed := p.witnessedFreeze; isPlausible(witnessed) {
 		start := p.witnessedAt + toDuration(witnessed.StartedAtMs)
-		end := start + toDuration(int64(witnessed.DurationMs))
-		freezes = append(freezes, newEstimate(start, end, witnessed.Cause, witnessed.Source))
+		freezes = append(freezes, newDescribedEstimate(start, witnessed))
 	}
 	shownAt, isKnown := p.findLastPicture(originMs)
 	if !isKnown && p.gap != nil {
@@ -155,4 +161,13 @@ func newEstimate(start, end time.Duration, cause wire.Reason, source wire.Freeze
 		StartedAtMs: start.Milliseconds(), DurationMs: convertToMilliseconds(end - start),
 		Estimated: true, SpansRestart: true, Cause: cause, Source: source, EndedBy: source.GetUsualEnd(),
 	}
+}
+
+// newDescribedEstimate is newEstimate for wire.Heartbeat.UnreportedFreeze, which starts at start.
+func newDescribedEstimate(start time.Duration, described *wire.Freeze) *wire.Freeze {
+	estimate := newEstimate(start, start+toDuration(int64(described.DurationMs)), described.Cause, described.Source)
+	if estimate.IsStartUnknown, estimate.IsApproximate = described.IsStartUnknown, described.IsApproximate; described.Unfinished {
+		estimate.Unfinished, estimate.EndedBy = true, wire.FreezeEnd_CALL_ENDED
+	}
+	return estimate
 }

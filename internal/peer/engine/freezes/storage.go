@@ -15,6 +15,9 @@ const (
 	refreshDivisor                         = 40
 )
 
+// maxNodeSilence exceeds the time between two pongs in a working call.
+const maxNodeSilence = 2*wire.ReportInterval + 500*time.Millisecond
+
 // getRefreshInterval returns the time until gap, which may be nil, is stored again.
 func getRefreshInterval(gap *wire.Freeze) time.Duration {
 	return min(max(toDuration(int64(gap.GetDurationMs()))/refreshDivisor, minRefreshInterval), maxRefreshInterval)
@@ -24,6 +27,8 @@ func getRefreshInterval(gap *wire.Freeze) time.Duration {
 type Progress struct {
 	// AnsweredAt is when the field peer last acknowledged a packet.
 	Now, AnsweredAt time.Duration
+	// NodeSilence is the time since a signaling node sent anything.
+	NodeSilence time.Duration
 	// Generation is 0 until the instance is registered.
 	Generation uint64
 	IsStopping bool
@@ -34,12 +39,14 @@ type storedState struct {
 	// gapEnd is 0 if the state has no gap.
 	gapEnd   time.Duration
 	isFrozen bool
+	// isLowerBound is true if the gap only stands in for the reports that reach no node.
+	isLowerBound bool
 	// describedCount is the number of the field peer's described freezes in the state.
 	describedCount int
 }
 
 // UpdateState brings the meter's fields of state up to date, and reports whether they have changed.
-// A working call changes nothing.
+// A working call with signaling changes nothing.
 func (m *Meter) UpdateState(state *wire.PeerState, progress Progress) bool {
 	m.detectSleep(progress.Now)
 	m.earlier.checkGeneration(progress.Generation)
@@ -49,6 +56,8 @@ func (m *Meter) UpdateState(state *wire.PeerState, progress Progress) bool {
 		current = storedState{gapEnd: cmp.Or(m.leftAt, progress.Now), isFrozen: true}
 	case m.phase == measuring && (progress.IsStopping || m.evidenceAt-progress.AnsweredAt >= wire.MinFreezeDuration):
 		current.gapEnd = m.evidenceAt
+	case m.phase == measuring && progress.NodeSilence > maxNodeSilence:
+		current = storedState{gapEnd: m.evidenceAt, isLowerBound: true}
 	}
 	isGapOutdated := current.isFrozen != m.stored.isFrozen || (current.gapEnd == 0) != (m.stored.gapEnd == 0) ||
 		current.gapEnd-m.stored.gapEnd >= getRefreshInterval(state.PictureGap) ||
@@ -57,7 +66,8 @@ func (m *Meter) UpdateState(state *wire.PeerState, progress Progress) bool {
 	if !m.isStoreOutdated && !isGapOutdated && !isNewGeneration {
 		return false
 	}
-	m.stored, state.PictureGap = current, m.buildGap(current.gapEnd)
+	m.stored = current
+	state.PictureGap = m.buildGap(current.gapEnd)
 	state.PictureGeneration = max(state.PictureGeneration, progress.Generation)
 	if m.phase == awaitingFirst {
 		m.storeQueue(state, m.earlier.listUnrecorded(m.clock.originMs))
@@ -91,5 +101,7 @@ func (m *Meter) buildGap(end time.Duration) *wire.Freeze {
 	return &wire.Freeze{
 		StartedAtMs: m.evidenceAt.Milliseconds(), DurationMs: convertToMilliseconds(end - m.evidenceAt),
 		Cause: m.causes.longest, Source: m.sources.longest, RouteBefore: m.route.encode(),
+		// The next instance cannot tell whether later writes have failed.
+		IsApproximate: m.stored.isLowerBound,
 	}
 }
