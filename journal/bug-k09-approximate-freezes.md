@@ -39,6 +39,7 @@ Seed 206 was the test's error: the picture returned 0.3 s before the run ended, 
 `TestFreezeRecordsMatchWhileNodeClocksStep` adds the omitted steps of the nodes' clocks. Nine of 800 seeds failed, all with a restart of the expert; see [Clocks](#clocks).
 Both random tests now judge that combination, and draw a sleep that stops the expert's clock. They used to undo a node's clock offset by the best overlap with any gap, which
 moved a right record into a longer gap in 3 of 1,400 seeds. They now choose the offset that brings its start and end nearest to one gap.
+A witness must now survive the whole gap: in seed 896 the test took an expert that had lost power in a freeze for the witness of its own departure.
 
 ## A leave without signaling, and an absence at the end
 
@@ -73,7 +74,9 @@ The store, the leader's estimate and the earlier records were all dated by wall 
 Of 1,200 seeds with steps, 13 failed before and 27 records were approximate.
 
 A browser's clock stops while its device sleeps. The sleep then had no record, and older unreported freezes were dated too late. The expert now inserts a possible sleep
-as far as the next pong confirms it; a step of its wall clock alone inserts nothing.
+as far as the next pong confirms it; a step of its wall clock alone inserts nothing. Nor does one before the first pong, which would confirm the correction of a slow clock too.
+
+The first shared clock followed any lead of another node, so rounding to milliseconds advanced it without end. It now ignores leads under 100 ms.
 
 A new leader also trusted that no picture had followed a stored rejoin, although the shard had had no leader for 30 s. Such a start is now unknown.
 

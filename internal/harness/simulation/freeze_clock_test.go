@@ -57,6 +57,18 @@ func TestSleepThatStopsTheExpertsClockIsAFreeze(t *testing.T) {
 				sim.RunFor(5 * time.Second)
 			}
 		},
+		"but the correction of its wall clock before the first pong is none": func(sim *simulator, s *session) {
+			sim.runFault(3*time.Second, failMedia(sim, s.field))
+			s.expert.crashDevice(true)
+			s.field.restartProgram(time.Second, true)
+			restoreExpert := s.expert.impairLinks(bothDirections, blackout)
+			restarted := newInstance(s.expert)
+			restarted.wallClockOffset, s.expert.instances = -time.Hour, append(s.expert.instances, restarted)
+			checkError(restarted.startEngine())
+			sim.RunFor(2 * time.Second)
+			restarted.wallClockOffset = 0
+			sim.runFault(2*time.Second, restoreExpert)
+		},
 		"but a step of its wall clock is none": func(_ *simulator, s *session) {
 			s.expert.getNewestInstance().wallClockOffset = 20 * time.Second
 		},

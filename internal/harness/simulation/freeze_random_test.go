@@ -103,6 +103,12 @@ func (p *peer) findSurvivor(gap pictureGap) (survivor *instance) {
 
 // hasWitness reports whether a program that survived record knew the time of the picture before it.
 func (s *session) hasWitness(record pictureGap) bool {
+	// A record that ends with the expert's departure is only the first part of its gap.
+	for _, gap := range s.listPictureGaps(0) {
+		if gap.measureOverlap(record) > 0 {
+			record.end = max(record.end, gap.end)
+		}
+	}
 	if s.expert.findSurvivor(record) != nil {
 		return true
 	}

@@ -34,6 +34,8 @@ func (m *Meter) detectSleep(now time.Duration) {
 	total := c.getPossibleSleep()
 	switch duration := total - c.possibleSleepTotal; {
 	case duration < minSleepDuration:
+	case !c.isMeasured:
+		// The first pong would also confirm the correction of a slow wall clock.
 	case len(c.sleeps) == maxSleepCount:
 		c.sleeps[maxSleepCount-1].duration += duration
 	default:

@@ -11,6 +11,8 @@ const (
 	// A clock that is older by seniorityMs replaces another. Of two whose ages differ by less than
 	// tieRangeMs, the one with the earlier origin does. The ranges overlap by more than the delay of a reading.
 	seniorityMs, tieRangeMs = 1000, 3000
+	// minCatchUpMs is the least lag that a node makes up. Following every small lead would let rounding advance the clock.
+	minCatchUpMs = 100
 	// comparisonTimeout is the time after which a node that hears no other trusts its own clock.
 	comparisonTimeout = 3 * time.Second
 )
@@ -53,7 +55,7 @@ func (c *SharedClock) HandleReading(reading *SharedClockReading) (needsAnswer bo
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	leadMs := reading.AgeMs - c.measureAge().Milliseconds()
-	if reading.OriginMs == c.originMs && leadMs > 0 || leadMs > seniorityMs ||
+	if reading.OriginMs == c.originMs && leadMs > minCatchUpMs || leadMs > seniorityMs ||
 		reading.OriginMs < c.originMs && leadMs > -tieRangeMs {
 		c.originMs, c.startedAt = reading.OriginMs, c.startedAt.Add(-time.Duration(leadMs)*time.Millisecond)
 	}

@@ -56,3 +56,18 @@ func TestSharedClockIgnoresAStepOfTheWallClock(t *testing.T) {
 	require.True(t, isCompared)
 	require.Equal(t, -time.Hour.Milliseconds(), offsetMs)
 }
+
+func TestExchangesDoNotAdvanceTheSharedClock(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	clocks := [...]*nodewire.SharedClock{
+		nodewire.NewSharedClock(&offsetClock{now: &now}), nodewire.NewSharedClock(&offsetClock{now: &now}),
+	}
+	clocks[0].BuildReading()
+	now = now.Add(5*time.Second + 500*time.Microsecond)
+	for index := range 100_000 {
+		now = now.Add(time.Second + 370*time.Microsecond)
+		clocks[1-index%2].HandleReading(clocks[index%2].BuildReading())
+	}
+	offsetMs, _ := clocks[0].GetOffsetMs()
+	require.Zero(t, offsetMs)
+}
