@@ -52,7 +52,8 @@ Faster dials would have multiplied the remaining node's handshakes. The shed soc
 **Cost.** Two messages a second to each node for each such device, and a second socket for one round trip. Without a leader, a token of an ended session with the same ID cannot be told from a current one, so it
 can mute and pause the call. A first device of the earlier release ignores the choices.
 
-**Tests.** Those of `other_device_test.go` in `internal/harness/simulation`.
+**Tests.** Those of `other_device_test.go` in `internal/harness/simulation` and in `test/acceptance`.
+The history's checker now allows a mute and a pause that a user has not chosen once that user has left, because a leave reaches the first device as both.
 
 **Open.** A second device shares no store with the first, and has neither the keys nor the addresses of the call's paths. If it reaches no node, or no node reaches either peer, no message leads from it to
 the first device or to the other peer. The first device's inputs then equal those of a call in which no second device exists, and that call must keep its picture.

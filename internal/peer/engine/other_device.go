@@ -109,7 +109,9 @@ func (e *Engine) handleDeviceChoices(choices *wire.DeviceChoices) {
 // It never clears what the user has set on this device.
 func (e *Engine) applyOtherDeviceAction(choices *wire.DeviceChoices, action *wire.Action, setting wire.Setting) {
 	state := e.otherDevice.findSetting(setting)
-	if state == nil || state.instanceID == choices.InstanceId && action.ChosenAtMs <= state.chosenAtMs {
+	ageMs := choices.SentAtMs - action.ChosenAtMs
+	if state == nil || ageMs > (e.now-e.startedAt).Milliseconds() ||
+		state.instanceID == choices.InstanceId && action.ChosenAtMs <= state.chosenAtMs {
 		return
 	}
 	state.instanceID, state.chosenAtMs = choices.InstanceId, action.ChosenAtMs
@@ -117,7 +119,7 @@ func (e *Engine) applyOtherDeviceAction(choices *wire.DeviceChoices, action *wir
 	if setting == wire.Setting_PAUSE_VIDEO {
 		isSet = e.intents.GetLocal().VideoPaused
 	}
-	isOlder := choices.SentAtMs-action.ChosenAtMs > (e.now - max(e.startedAt, state.chosenAt)).Milliseconds()
+	isOlder := ageMs > (e.now - state.chosenAt).Milliseconds()
 	if isOlder || action.Value == isSet || !action.Value && !state.isSetByOther {
 		return
 	}
