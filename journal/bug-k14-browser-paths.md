@@ -12,6 +12,17 @@ and checks, which the engine does not pace.
 **Failed attempt.** Closing an unopened stream connection as soon as the link is known to be narrow, instead of after 8 s, gave 14, 22 and 30 s. One call stayed
 degraded for 6 s after its TCP traffic had ended, and one collapsed again when a new path opened. The change was undone. A fix must also pace the start and the setup of later paths.
 
+**Two more attempts** measured the most that a change of the setup could gain. Each is one run, with three side by side on five cores.
+
+| Build | First `healthy` | Afterwards |
+|---|---|---|
+| Unchanged | 18 s | It collapsed again at 22 s, during the setup of a new path |
+| No stream or roaming connection at all | 9 s | Healthy |
+| The same, and a start rate of 50 kbit/s | 13 s | Healthy |
+
+Both were `recovering` first, and neither was kept: the first gives up the standby, and the second slows every other call's start. In the first 3 s, signaling,
+ICE checks and DTLS alone offer 30 to 80 kbit/s. Afterwards speech and the smallest video fill the link, so every later handshake queues.
+
 **Test.** `web/test/browser/narrow-start.test.ts`.
 
 ## A tunnel that dies after the token's expiry strands the call

@@ -89,6 +89,13 @@ It would miss a hang that needs several frames in the decoder.
 
 ## Chromium's echo without CPU
 
-`TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart` failed in 2 of 50 runs on saturated cores. The restart was the first guess, and wrong. Counters in a failing run showed
+`TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart` failed in 2 of 50 runs on saturated cores. It had two causes.
+
+Counters in a failing run showed
 that Go had echoed 4 of the 5 datagrams that the page had sent in 12 s, from a timer of 10 ms. The page turned every echo and the original into strings to compare them, and the lanes' echoes
-starved its timers. It now compares the bytes natively. The limits are unchanged, and include Chromium's start: with four copies on one core, 9 of 16 runs failed before, and 3 of 16 after.
+starved its timers. It now compares the bytes natively. With four copies on one core, 9 of 16 runs failed before that, and 3 of 16 after.
+
+With a core for each copy, 5 of 105 runs still failed, because Chromium kept its old socket. Its statistics showed the new pairs writable, and the browser as the controlled agent.
+Go nominates a pair only once it has the new password, which this test withholds, so Chromium rightly stayed on the nominated pair while that worked. The test now drops the packets of
+the old sockets, as the fault behind a real restart does, and requires a socket that is none of them. Chromium takes 5 to 8 s to give them up, so that wait has 8 s more. The page's other
+limits stay at 10 s, and the outer one, which includes Chromium's start and hid the page's message, is a minute instead of 20 s.

@@ -5,10 +5,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +25,9 @@ import (
 	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
 )
+
+// pageTimeout covers Chromium's start and the waits of testdata/echo.html, each of which has its own timeout.
+const pageTimeout = time.Minute
 
 // removeKey makes an offer look like a browser's.
 func removeKey(description []byte) []byte {
@@ -53,12 +58,28 @@ func TestConformanceWithDTLS(t *testing.T) {
 
 func TestMeasurementsWithDTLS(t *testing.T) { transporttest.RunMeasurements(t, newDTLSTransport) }
 
+// blockingNetwork drops the packets from each address that is a key of blockedSources.
+type blockingNetwork struct {
+	network.Network
+	network.UplinkLister
+	blockedSources *sync.Map
+}
+
+func (n blockingNetwork) ListenUDP(local netip.Addr, receive network.Receiver) (network.Socket, error) {
+	return n.Network.ListenUDP(local, func(packet []byte, source netip.AddrPort) {
+		if _, isBlocked := n.blockedSources.Load(source.String()); !isBlocked {
+			receive(packet, source)
+		}
+	})
+}
+
 // echoPeer returns each datagram on its route.
 type echoPeer struct {
-	path         transport.Path
-	descriptions chan []byte
-	routes       chan transport.Route
-	failures     chan error
+	path           transport.Path
+	descriptions   chan []byte
+	routes         chan transport.Route
+	failures       chan error
+	blockedSources sync.Map
 }
 
 func (p *echoPeer) DescriptionChanged(local transport.LocalDescription) {
@@ -74,8 +95,12 @@ func (p *echoPeer) DatagramsReceived(route transport.RouteID, datagrams []wire.D
 }
 
 func openEchoPeer(t *testing.T, factory transporttest.Factory, role wire.Role) *echoPeer {
-	peer := &echoPeer{nil, make(chan []byte, 1), make(chan transport.Route, 100), make(chan error, 1)}
-	tested := factory(network.NewAccess(transporttest.NewLoopback(), clock.NewSystem()), nil)
+	peer := &echoPeer{
+		descriptions: make(chan []byte, 1), routes: make(chan transport.Route, 100), failures: make(chan error, 1),
+	}
+	loopback := transporttest.NewLoopback()
+	sockets := blockingNetwork{loopback, loopback.(network.UplinkLister), &peer.blockedSources}
+	tested := factory(network.NewAccess(sockets, clock.NewSystem()), nil)
 	var err error
 	peer.path, err = tested.OpenPath(role, &wire.PathConfig{Kind: wire.PathKind_DIRECT}, peer)
 	require.NoError(t, err)
@@ -170,11 +195,22 @@ func checkChromiumEcho(t *testing.T, factory transporttest.Factory, pagePath str
 			peer, prefix := openEchoPeer(t, factory, role), "/"+browserRole+"/"+carrierName
 			handlePost(prefix+"/get", func([]byte) []byte { return <-peer.descriptions })
 			handlePost(prefix+"/set", func(body []byte) []byte { peer.path.SetRemoteDescription(body); return nil })
+			handlePost(prefix+"/block", func(body []byte) []byte {
+				for address := range strings.FieldsSeq(string(body)) {
+					peer.blockedSources.Store(address, true)
+				}
+				return nil
+			})
 		}
 	}
 	handlePost("/result", func(body []byte) []byte { results <- string(body); return nil })
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	startChromium(t, executable, server.URL+pagePath)
-	require.Equal(t, "passed", receiveValue(t, results))
+	select {
+	case result := <-results:
+		require.Equal(t, "passed", result)
+	case <-time.After(pageTimeout):
+		t.Fatal("the page has posted no result within", pageTimeout)
+	}
 }
