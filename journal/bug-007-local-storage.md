@@ -30,8 +30,13 @@ model tester found that on a slow disk. The page now reads its records before it
 **Partial fix.** What fills the quota is usually an earlier call's files. Every session now allocates one spare file of 8 KiB for the origin, and a session that cannot
 create its own copy overwrites that. It holds the newest such session only.
 
-**Still open** if storage was full before the origin's first session, and in Firefox, which has no copy. For the first we see no fix. The choice is offline, so only
-the device can keep it. IndexedDB, OPFS and the Cache API refuse new data, and there is none to overwrite or delete. `localStorage` and cookies accept it, but have no sync.
-Starting every such instance muted would override the opposite choice.
+**Fix where nothing can be written.** If storage was full before the origin's first session, or in Firefox, only `localStorage` accepts a choice, and it has no sync. A new instance
+that cannot write its record, or whose newest state is only in `localStorage`, therefore starts muted and paused. It does not after a reload or a takeover from a running tab, because the
+browser has then not been restarted. A mark of a clean close alone would not show that, since a crash can lose its removal. The mark must be newer than the page's navigation.
 
-**Tests.** The two on a durable mute in `web/test/browser/offline-storage.test.ts`. The second is expected to fail.
+**Cost.** On such storage, the first start and each start in a new tab need a click on Unmute and on Resume video. That can undo the opposite choice, which exposes nobody.
+
+**Still open.** The crash erases every trace of the choice, and space is freed before the next start. That browser is then the same as one that starts a first call, or whose last choice is
+the stored one. Only muting every start would cover it.
+
+**Tests.** Those on a mute in `web/test/browser/offline-storage.test.ts`. The one that frees the storage is expected to fail.

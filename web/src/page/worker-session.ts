@@ -2,7 +2,12 @@ import { expose, proxy, transfer, wrap, type Remote } from "comlink";
 import type { EngineConfig, PageApi, Setting } from "../engine-module.js";
 import { retryLoad, sleep, waitForWorker } from "../loading.js";
 import { createStorageWorker } from "../storage/crash-recovery.js";
-import { loadFallbackState, saveFallbackState } from "../storage/fallback-state.js";
+import {
+  hasClosedSincePageLoad,
+  loadFallbackState,
+  recordClosure,
+  saveFallbackState,
+} from "../storage/fallback-state.js";
 import { SessionFiles } from "../storage/session-files.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type {
@@ -44,6 +49,8 @@ export class WorkerSession implements Session {
   /** Rejects the calls that a terminated worker will never answer. */
   private readonly pendingCalls = new Set<(error: Error) => void>();
   private closeError: Error | undefined;
+  /** Is set once the engine has started. */
+  private recordClosure: (() => void) | undefined;
 
   constructor(
     readonly role: Role,
@@ -81,6 +88,7 @@ export class WorkerSession implements Session {
       config,
       storageKey: this.storageKey,
       fallbackState,
+      isFallbackCurrent: hasClosedSincePageLoad(this.storageKey),
       storagePort,
       workletPort,
       display,
@@ -97,6 +105,7 @@ export class WorkerSession implements Session {
       this.releaseResources("the engine did not start");
       throw error;
     }
+    addEventListener("pagehide", (this.recordClosure = recordClosure.bind(undefined, this.storageKey)));
     this.video.handleEngineStarted((listener: Listener<"settings">): void => void this.on("settings", listener));
     this.on("settings", this.audio.applySettings.bind(this.audio));
     this.audio.startChecks(this.video.players, this.driver.audio.setDeviceState);
@@ -256,6 +265,8 @@ export class WorkerSession implements Session {
   private releaseResources(cause: string): void {
     this.closeError = new Error(`galewright: ${cause}`);
     for (const reject of this.pendingCalls) reject(this.closeError);
+    if (this.recordClosure) removeEventListener("pagehide", this.recordClosure);
+    this.recordClosure?.();
     this.watchdog.close();
     this.paths.close();
     this.video.close();

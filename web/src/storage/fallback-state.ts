@@ -2,8 +2,11 @@
 // or while the browser denies IndexedDB. It runs on the page's thread.
 
 import type { VersionedState } from "./instance.js";
-import { getKeyValueStore } from "./key-value.js";
+import { getKeyValueStore, trySetItem } from "./key-value.js";
 import { STORAGE_NAME } from "./layout.js";
+
+/** Browsers round their clocks. No browser stores a closure and restarts within this time. */
+const CLOCK_TOLERANCE_MS = 100;
 
 function formatItemKey(key: string): string {
   return `${STORAGE_NAME}/${key}/state`;
@@ -22,4 +25,20 @@ export function loadFallbackState(key: string): VersionedState | undefined {
 
 export function removeFallbackState(key: string): void {
   getKeyValueStore().removeItem(formatItemKey(key));
+}
+
+const CLOSURE_KEY = `${STORAGE_NAME}/closure`;
+
+/** Follows the end of an instance of `key`, or of its page. */
+export function recordClosure(key: string): void {
+  trySetItem(CLOSURE_KEY, JSON.stringify({ key, time: Date.now() }));
+}
+
+/**
+ * Tells whether an instance of `key` has closed since this page began to load, as in a reload. The browser has then not
+ * been restarted, so localStorage has lost nothing.
+ */
+export function hasClosedSincePageLoad(key: string): boolean {
+  const closure = JSON.parse(getKeyValueStore().getItem(CLOSURE_KEY) ?? "{}") as { key?: string; time?: number };
+  return closure.key === key && Date.now() - (closure.time ?? 0) <= performance.now() + CLOCK_TOLERANCE_MS;
 }

@@ -4,6 +4,7 @@ import { Database, type WriteTransaction } from "./database.js";
 import { ignoreQuotaError, ignoreStorageFailure, logFailure } from "./errors.js";
 import { classifyEntries, openSessionDirectory, STORAGE_NAME } from "./layout.js";
 import {
+  hasRecordCopies,
   loadRecordCopy,
   removeRecordCopy,
   saveRecordCopy,
@@ -90,6 +91,8 @@ async function loadNewestRecord(key: string): Promise<InstanceRecord | undefined
 export class Instance {
   /** Is called when the stored claim has vanished, as it does when the site's data is cleared. */
   onStorageCleared: () => void = (): void => undefined;
+  /** Whether an earlier instance may have kept its newest state only in localStorage, which a killed browser loses. */
+  mayLackState: boolean = false;
   private isClaimStored: boolean = false;
   private isReplaced: boolean = false;
   private newestSave: Promise<void> = Promise.resolve();
@@ -124,6 +127,8 @@ export class Instance {
     const startCount = Math.max(previous.startCount + 1, openedAt);
     const instance = new Instance(denial, key, { ...applyNewerState(previous, fallback), startCount, openedAt });
     await instance.checkOwnership().catch(ignoreStorageFailure);
+    const isWritable = hasRecordCopies() ? instance.isCopied(instance.record) : instance.isClaimStored;
+    instance.mayLackState = !denial && (!isWritable || instance.record.stateVersion !== previous.stateVersion);
     return instance;
   }
 

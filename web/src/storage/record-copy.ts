@@ -104,10 +104,14 @@ async function writeRecordFile(name: string, data: Uint8Array): Promise<void> {
 
 const allocateSpareFile = cacheUntilFailure((): Promise<void> => writeRecordFile(SPARE_NAME, new Uint8Array()));
 
+/** Firefox reads IndexedDB on a full disk, and does not tolerate an access to OPFS there. */
+export function hasRecordCopies(): boolean {
+  return !navigator.userAgent.includes("Firefox/");
+}
+
 /** It runs only in a worker, and its calls must not overlap. A lack of space leaves the previous copy intact. */
 export async function saveRecordCopy(key: string, record: InstanceRecord): Promise<void> {
-  // Firefox reads IndexedDB on a full disk, and does not tolerate an access to OPFS there.
-  if (navigator.userAgent.includes("Firefox/")) return;
+  if (!hasRecordCopies()) return;
   try {
     await writeRecordFile(key, await encodeRecord(record));
   } catch {

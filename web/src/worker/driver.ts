@@ -4,7 +4,7 @@ import { formatNodeUrl } from "../doctor/endpoints.js";
 import { WorkerAudio } from "../media/audio-worker.js";
 import { WorkerVideo } from "../media/worker-video.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
-import { ignoreStorageFailure } from "../storage/errors.js";
+import { ignoreStorageFailure, logFailure } from "../storage/errors.js";
 import type { InstanceRecord, VersionedState } from "../storage/instance.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type { Statistics, UplinkCost } from "../types.js";
@@ -18,6 +18,8 @@ export interface DriverOptions {
   config: EngineConfig;
   storageKey: string;
   fallbackState: VersionedState | undefined;
+  /** Whether localStorage is known to have lost no write of `fallbackState`. */
+  isFallbackCurrent: boolean;
   storagePort: MessagePort;
   workletPort: MessagePort;
   display: WritableStream<VideoFrame> | undefined;
@@ -59,6 +61,7 @@ export class EngineDriver {
       return opened;
     };
     const [createEngine, record] = await Promise.all([page.compileEngine().then(loadEngineModule), beginJoin()]);
+    const mayLackChoices = !options.isFallbackCurrent && (await storage.store.mayLackState());
     this.loop = new EngineLoop(
       await createEngine({ ...options.config, ...record, firstUrl, instanceId }, host, storage.store),
       links.incoming,
@@ -68,6 +71,7 @@ export class EngineDriver {
       links.attachTransformer((event as RTCTransformEvent).transformer),
     );
     void storage.waitForTakeover().then((): void => this.enterEngine().storeReplaced());
+    if (mayLackChoices) await this.stopMedia(options.config).catch(logFailure("mute and pause"));
     this.loop.advanceEngine();
     // The page takes an import that the engine has not reported for an interrupted one.
     await host.waitForTransferReports();
@@ -127,6 +131,13 @@ export class EngineDriver {
 
   pathFailed(pathId: number, cause: string): void {
     this.enterEngine().pathFailed(pathId, cause);
+  }
+
+  /** A lost mute or pause would expose the user, whereas one that is not needed takes a click. */
+  private async stopMedia({ video }: EngineConfig): Promise<void> {
+    console.warn("galewright: full storage may have lost the last choices, so the session starts muted and paused");
+    await this.enterEngine().applyAction("mute", true, "0");
+    if (!video.disabled) await this.enterEngine().applyAction("pause_video", true, "0");
   }
 
   private async writeState(storage: StoreSupervisor, state: VersionedState): Promise<void> {

@@ -212,7 +212,13 @@ void describe("durability", PARALLEL, (): void => {
       const devTools = await (await environment.openTab("expert", BLANK_URL)).createCDPSession();
       const { origin } = new URL(PAGE_URL);
       await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
-      const { field, expert } = await startCall(environment);
+      const [field, expert] = await Promise.all([
+        CallPage.open(environment, "field"),
+        CallPage.open(environment, "expert"),
+      ]);
+      // A first start on full storage is paused.
+      await expert.clickButton("Resume video", "#controls");
+      await waitUntilHealthy({ field, expert }, "direct");
       await field.sendChat("question");
       await expert.waitForText("question");
       // A receipt would precede this reply.

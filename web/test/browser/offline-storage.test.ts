@@ -3,25 +3,40 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import type { Page } from "puppeteer-core";
-import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
+import { BLANK_URL, bundlePageScript, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
 import { expectFailure } from "../support/known-issue.js";
+import { ProfileDisk } from "../support/profile-disk.js";
 import { connectSdkPage, findStorageWorker, waitForExpression } from "../support/sdk-page.js";
 
 const OFFLINE = { browsers: { field: "chromium" }, withoutNodes: true } as const;
 const { origin } = new URL(PAGE_URL);
 
-async function checkMuteOnFullStorage(environment: Environment): Promise<void> {
+const CHOICES_EXPRESSION = "[session.settings.local.muted, session.settings.local.videoPaused]";
+
+async function setQuota(environment: Environment, quotaSize: number): Promise<Page> {
   const blank = await environment.openTab("field", BLANK_URL);
-  await (await blank.createCDPSession()).send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
+  await (await blank.createCDPSession()).send("Storage.overrideQuotaForOrigin", { origin, quotaSize });
+  return blank;
+}
+
+/** Makes a choice on full storage, and returns the page of the next instance, whose storage has `laterQuotaSize`. */
+async function restartAfterChoice(environment: Environment, isStopped: boolean, laterQuotaSize: number): Promise<Page> {
+  await setQuota(environment, 1);
   environment.sessionId = "full";
   const page = await connectSdkPage(environment, "field");
-  await page.evaluate("session.setMuted(true)");
+  await page.evaluate(`session.setMuted(${isStopped}).then(() => session.setVideoPaused(${isStopped}))`);
+  await page.evaluate("session.close()");
   await page.close();
+  const blank = await setQuota(environment, laterQuotaSize);
+  await waitForExpression(blank, "navigator.locks.query().then(({ held }) => held.length === 0)");
   // A killed Chromium loses the recent writes to localStorage. IndexedDB may accept a write beyond a lowered quota.
   await blank.evaluate(`localStorage.clear();
     new Promise((resolve) => { indexedDB.deleteDatabase("galewright-v1").onsuccess = () => resolve(); })`);
-  const reopened = await connectSdkPage(environment, "field");
-  assert.equal(await reopened.evaluate("session.settings.local.muted"), true, "the mute is lost");
+  return connectSdkPage(environment, "field");
+}
+
+async function checkChoices(page: Page, isStopped: boolean): Promise<void> {
+  assert.deepEqual(await page.evaluate(CHOICES_EXPRESSION), [isStopped, isStopped], "the choices are lost");
 }
 
 async function offerFile(page: Page): Promise<void> {
@@ -30,14 +45,52 @@ async function offerFile(page: Page): Promise<void> {
 }
 
 void describe("storage without a node", PARALLEL, (): void => {
-  test("a mute is durable if storage became full after an earlier session", (): Promise<void> =>
+  for (const isStopped of [true, false]) {
+    test(`${isStopped ? "a mute" : "an unmute"} is durable if storage became full after an earlier session`, (): Promise<void> =>
+      Environment.run(async (environment: Environment): Promise<void> => {
+        await (await connectSdkPage(environment, "field")).evaluate("session.close()");
+        await checkChoices(await restartAfterChoice(environment, isStopped, 1), isStopped);
+      }, OFFLINE));
+  }
+
+  test("a mute and a pause hold if storage was full before the origin's first session", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
-      await (await connectSdkPage(environment, "field")).evaluate("session.close()");
-      await checkMuteOnFullStorage(environment);
+      const page = await restartAfterChoice(environment, true, 1);
+      await checkChoices(page, true);
+      // Neither a reload nor a second tab can have lost a choice.
+      await page.evaluate("session.setMuted(false).then(() => session.setVideoPaused(false))");
+      await page.reload();
+      await page.evaluate(bundlePageScript("sdk"));
+      const tokens = [environment.issueToken("field")];
+      await page.evaluate(
+        `connectSession(${JSON.stringify({ urls: environment.cluster.urls })}, ${JSON.stringify(tokens)})`,
+      );
+      await checkChoices(page, false);
+      await checkChoices(await connectSdkPage(environment, "field"), false);
     }, OFFLINE));
 
-  test("a mute is durable if storage was full before the origin's first session", (): Promise<void> =>
-    expectFailure("the mute is lost", (): Promise<void> => Environment.run(checkMuteOnFullStorage, OFFLINE)));
+  test("a mute and a pause hold in a Firefox that is killed on a full disk", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        const disk = new ProfileDisk(environment, "field");
+        const page = await connectSdkPage(environment, "field");
+        await checkChoices(page, false);
+        disk.fillSpace(0);
+        await page.evaluate("session.setMuted(true).then(() => session.setVideoPaused(true))");
+        // Without localStorage, the next page knows only what a restarted browser would.
+        await page.goto(`${BLANK_URL}?closed`);
+        await waitForExpression(page, "navigator.locks.query().then(({ held }) => held.length === 0)");
+        await page.evaluate("localStorage.clear()");
+        await checkChoices(await connectSdkPage(environment, "field"), true);
+      },
+      { browsers: { field: "firefox" }, withoutNodes: true },
+    ));
+
+  test("a mute and a pause hold if full storage is freed between a crash and the next start", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await restartAfterChoice(environment, true, 1e9);
+      await expectFailure("the choices are lost", (): Promise<void> => checkChoices(page, true));
+    }, OFFLINE));
 
   test("a cancellation that is not awaited precedes the close that follows it", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
