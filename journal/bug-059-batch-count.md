@@ -12,3 +12,9 @@ committed to IndexedDB, because a killed browser lost the count in the same way.
 **Cost.** One synced write for each change of a batch's files.
 
 **Tests.** "a batch counts the files whose preparation a reload has interrupted" in `web/test/browser/page-robustness.test.ts`.
+
+## A killed browser still lost most of the count
+
+An independent model tester killed Chromium at 245 of 250 files, and the page ended with "67 of 67". Outcomes were only in `localStorage`, on the assumption that the SDK
+reports them again, but it repeats only the newest. Each change of the finished files is now committed too, at most five times a second. The test of a batch in
+`web/test/browser/call-page-files.test.ts` waits for that record.

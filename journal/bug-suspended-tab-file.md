@@ -16,8 +16,12 @@ file's size again.
 
 **Cost.** The file waits for 2 to 3 s. It cannot be deleted until the first tab runs or closes. A tab that is stopped inside an IndexedDB transaction
 still blocks the second one, until the browser aborts that transaction. That is the likely cause of 2 blocked takeovers in 17 with a real SIGSTOP.
-While the disk is full, Chromium cannot read an overlay, so that file is not listed. At first it hid every file, as an independent model tester found.
+While the disk is full, Chromium cannot read an overlay. At first that hid every file, as an independent model tester found, and then that one. It is now listed from its
+marker, and opening it rejects with the cause until space is freed. Merging the overlay into its entry was not built: it would break a running download.
+
+**The open transaction (open, nothing built).** No interface aborts another tab's transaction. Sending all requests and the commit in one task would shorten the window, but the
+record's write must first read the start count to fence a replaced tab. The remaining design gives each instance its own four databases, which changes the format of all of them.
 
 **Tests.** "saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts`, the late write in `session-store.test.ts`, and `web/test/unit/extents.test.ts`.
-In `session-store.test.ts`, "an unreadable overlay hides no stored file" requires the other files to be listed, and is expected to fail for the overlaid one.
+In `session-store.test.ts`, "an unreadable overlay hides no stored file" requires all files to be listed, and is expected to fail for reading the overlaid one.
 "a second tab saves a chunk while a suspended tab has an open IndexedDB transaction" is expected to fail.

@@ -13,10 +13,13 @@ limit only moves the failure. Copying single files too was tried, and kept the u
 **Cost.** In Firefox, an archive needs its size on the disk twice, and its download starts after the copy.
 
 **Test.** "a download in Firefox is whole although its page closes and its service worker stops" in
-`web/test/browser/call-page-files.test.ts`. "Download all in Firefox needs no space for a temporary copy" is expected to fail.
+`web/test/browser/call-page-files.test.ts`.
 
 **A regression of this fix.** In Firefox, a file counts as being downloaded for 2 s, but its row kept the Delete button, which was then refused.
 The Firefox test of an expired link in `storage.test.ts` failed on that. The row now changes when the download starts.
 
 **Failed attempt to avoid the copy.** Without space, Firefox got a `Blob` of ZIP headers and references to the stored files. An independent model tester reloaded
 the page, which released the download's Web Lock, and pressed Delete all. The archive stopped at 8 of 40 MB, and the files were gone. The change was undone.
+
+**Fix without space.** If the copy fails, Firefox downloads the stored files singly, ten in each 2 s. It opens each at once, so a later deletion cannot damage it. The cost is that
+the user gets no archive, and a file's directory becomes part of its name. "Download all in Firefox needs no space for a temporary copy" deletes the files right after the downloads have started.

@@ -28,8 +28,8 @@ export function restoreBatches(session: Session): Promise<unknown> {
 export class BatchView {
   /** The files that the SDK has not accepted yet, and whether the user has paused each. */
   private readonly imports = new Map<string, boolean>();
-  /** The IDs in the durable record, or "" once that batch has finished. */
-  private durableIds: string = "";
+  /** The IDs in the durable record and which of them have finished, or "" once all have. */
+  private durableSummary: string = "";
   private readonly batch: Batch;
   private readonly recordName: string;
   private readonly row: HTMLElement = createFileRow({});
@@ -81,16 +81,17 @@ export class BatchView {
     else this.imports.delete(id);
   }
 
-  /** Only a change of the batch's files is made durable, because the SDK reports their states again. */
+  /** Progress is not made durable, because the SDK reports it again. Of the outcomes, it repeats only the newest. */
   saveBatch(): void {
     const entries = this.batch.listEntries();
     // Only a batch of one file shows a name.
     const omitName = (entry: BatchEntry): BatchEntry => ({ ...entry, name: entries.length > 1 ? "" : entry.name });
     const stored = entries.map(omitName);
-    const ids = entries.every(isFinished) ? "" : entries.map(({ id }: BatchEntry): string => id).join();
-    if (ids === this.durableIds) cacheRecord(this.session, this.recordName, stored);
+    const summarizeEntry = (entry: BatchEntry): string => `${entry.id}:${isFinished(entry)}`;
+    const summary = entries.every(isFinished) ? "" : entries.map(summarizeEntry).join();
+    if (summary === this.durableSummary) cacheRecord(this.session, this.recordName, stored);
     else updateRecord(this.session, this.recordName, (): BatchEntry[] => stored).catch(console.warn);
-    this.durableIds = ids;
+    this.durableSummary = summary;
   }
 
   private listUnfinishedIds(): string[] {

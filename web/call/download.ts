@@ -2,6 +2,7 @@
 
 import { openStoredFile, setStoredFileEvictable, type StoredFile } from "../src/index.js";
 import { sleep } from "../src/loading.js";
+import { logFailure } from "../src/storage/errors.js";
 import {
   formatFileKey,
   makePathsUnique,
@@ -21,6 +22,8 @@ const FRAME_LIFETIME_MS = 60_000;
 
 /** How long Firefox gets to open a stored file, after which a deletion no longer affects its download. */
 const FILE_OPEN_DELAY_MS = 2000;
+/** How many files it gets to open in that time. */
+const FILE_GROUP_SIZE = 10;
 
 /** After "started", the download no longer needs the stored files. A page cannot see whether it is then saved. */
 export type DownloadOutcome = "started" | "interrupted";
@@ -68,11 +71,14 @@ function downloadBlob(content: Blob, fileName: string): DownloadOutcome {
 
 /** Firefox stops a service worker soon after its page has closed, and saves the truncated response as a whole file. */
 async function downloadInFirefox(request: DownloadRequest): Promise<DownloadOutcome> {
-  const [entry, ...others] = request.entries;
-  if (!entry || others.length > 0) return downloadCopy(request);
-  // A copy would keep the user from moving a file off a full disk.
-  downloadBlob(entry.input, request.fileName);
-  await sleep(FILE_OPEN_DELAY_MS);
+  // A copy would keep the user from moving a file off a full disk, and so would an archive that does not fit.
+  const outcome = request.entries.length > 1 && (await downloadCopy(request).catch(logFailure("copy the archive")));
+  if (outcome) return outcome;
+  for (let index = 0; index < request.entries.length; index += FILE_GROUP_SIZE) {
+    for (const { input, name } of request.entries.slice(index, index + FILE_GROUP_SIZE))
+      downloadBlob(input, request.entries.length > 1 ? name : request.fileName);
+    await sleep(FILE_OPEN_DELAY_MS);
+  }
   return "started";
 }
 

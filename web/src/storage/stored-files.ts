@@ -12,6 +12,7 @@ import {
   listSessionDirectories,
   openSessionDirectory,
   parseKey,
+  readEntry,
 } from "./layout.js";
 import { getOverlayMarkerName, readOverlaidEntry } from "./overlay.js";
 import { removeEntry } from "./redo-log.js";
@@ -41,22 +42,27 @@ async function readMarker(directory: FileSystemDirectoryHandle, transferId: stri
 async function readStoredFile(
   directory: FileSystemDirectoryHandle,
   transferId: string,
-): Promise<{ file: StoredFile; data: File } | undefined> {
+): Promise<{ file: StoredFile; data: File | Error } | undefined> {
   // The marker is created empty and then written. The digests are deleted after that, so they are checked first.
   const hasDigests = await ignoreMissing(directory.getFileHandle(getEntryName(transferId, "digests")));
+  const dataName = getEntryName(transferId, "data");
+  // On a full disk Chromium cannot read an overlay. Its file still exists.
+  const describeFailure = (cause: unknown): Error =>
+    new Error(`galewright: cannot read transfer ${transferId}, as on a full disk (${String(cause)})`, { cause });
   const [marker, data] = await Promise.all([
     readMarker(directory, transferId),
-    readOverlaidEntry(directory, getEntryName(transferId, "data")),
+    readOverlaidEntry(directory, dataName).catch(describeFailure),
   ]);
-  if (marker === undefined || !data) return undefined;
+  const base = data instanceof Error ? await readEntry(directory, dataName) : data;
+  if (marker === undefined || !data || !base) return undefined;
   const description = parseMarker(marker);
   if (!description && hasDigests && (await isSessionOpen(directory.name))) return undefined;
   const id = { ...parseKey(directory.name), transferId };
   const file = {
-    ...buildDescription(`received-${transferId}`, data.size),
+    ...buildDescription(`received-${transferId}`, base.size),
     ...description,
     ...id,
-    receivedAt: data.lastModified,
+    receivedAt: base.lastModified,
     evictable: (await getMarkTime(id)) !== null,
   };
   return { file, data };
@@ -66,10 +72,10 @@ async function readStoredSession(directory: FileSystemDirectoryHandle): Promise<
   const { receivedIds, unfinishedNames } = await classifyEntries(directory);
   const files: StoredFile[] = [];
   for (const transferId of receivedIds) {
-    // On a full disk Chromium cannot read an overlay, which must not hide the other files.
+    // An unreadable file must not hide the others.
     const stored = await readStoredFile(directory, transferId).catch(logFailure(`read transfer ${transferId}`));
     // A removal that fails in Firefox can still erase the content.
-    if (stored && stored.data.size === stored.file.size) files.push(stored.file);
+    if (stored && (stored.data instanceof Error || stored.data.size === stored.file.size)) files.push(stored.file);
   }
   files.sort((first: StoredFile, second: StoredFile): number => second.receivedAt - first.receivedAt);
   let unfinishedBytes = 0;
@@ -97,6 +103,7 @@ export async function openStoredFile(id: StoredFileId): Promise<File> {
     );
   }
   const { file, data } = stored;
+  if (data instanceof Error) throw data;
   if (data.size !== file.size) {
     throw new Error(
       `galewright: browser storage holds ${data.size} of ${file.size} bytes of transfer ${id.transferId}`,

@@ -5,11 +5,18 @@ import { basename } from "node:path";
 import { describe, test } from "node:test";
 import { CallPage, computeDigest, createRandomFile, listStoredFiles, startCall } from "../support/call.js";
 import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
-import { expectFailure } from "../support/known-issue.js";
 import { waitUntil } from "../support/process.js";
 import { connectSdkPage, findStorageWorker } from "../support/sdk-page.js";
 
 const STORED_SIZE = 100_000_000;
+const DURABLE_COMPLETIONS_EXPRESSION = `new Promise((resolve) => {
+  indexedDB.open("galewright-v1-items").onsuccess = ({ target: { result } }) => {
+    result.transaction("items").objectStore("items").getAll().onsuccess = ({ target }) => {
+      result.close();
+      resolve(target.result.join().split('"completed"').length - 1);
+    };
+  };
+})`;
 
 /** Writes entries of a transfer as the SDK would. A number is that many zero bytes. */
 function writeEntries(
@@ -52,6 +59,11 @@ describe("the call page's files", PARALLEL, (): void => {
       await expert.waitForText("Paused by the technician");
       await expert.waitForText(/Storage: [\d.]+ .B used, [\d.]+ .B left/);
 
+      // The SDK repeats only the newest outcomes, and a killed browser keeps only this record.
+      await waitUntil(
+        "the outcomes are durable",
+        async (): Promise<boolean> => (await field.page.evaluate(DURABLE_COMPLETIONS_EXPRESSION)) === 30,
+      );
       await field.page.reload();
       await field.waitForText("30 of 31 files delivered");
       await waitUntil("every file is listed", async (): Promise<boolean> => (await listRowStates(field)).length === 31);
@@ -158,32 +170,23 @@ describe("the call page's files", PARALLEL, (): void => {
         const script = 'mount -t tmpfs -o size=2m tmpfs "$0"; TMPDIR="$0" exec "$@"';
         environment.browserPrefixes.set("expert", ["sh", "-ec", script, temporaryDirectory]);
         const expert = await CallPage.open(environment, "expert", BLANK_URL);
-        const files = { "scan.bin": 10_000_000, "note.txt": "text" };
+        const files: Record<string, number | string> = { "scan.bin": 10_000_000 };
+        for (let index = 0; index < 11; index++) files[`note-${index}.txt`] = `text ${index}`;
         for (const [index, [name, data]] of Object.entries(files).entries()) {
           await writeEntries(expert, "expert.earlier", { data, published: JSON.stringify({ name }) }, index + 1);
         }
         await expert.page.goto(PAGE_URL);
         await expert.clickButton("Download all");
-        await waitUntil(
-          "the download has started or failed",
-          async (): Promise<number> =>
-            readdirSync(environment.getDownloadDirectory("expert")).length +
-            (await expert.countElements("#error:not([hidden])")),
-        );
-        await expectFailure("Download all failed with", async (): Promise<void> => {
-          const error = await expert.page.evaluate(
-            'document.querySelector("body:has(#error:not([hidden])) #detail")?.textContent',
-          );
-          assert.equal(error, undefined, `Download all failed with ${String(error)}`);
-          const archive = readFileSync(await expert.waitForDownload());
-          for (const [name, data] of Object.entries(files)) {
-            const content = typeof data === "number" ? Buffer.alloc(data) : Buffer.from(data);
-            assert.ok(
-              archive.includes(Buffer.concat([Buffer.from(name), content, Buffer.from("PK")])),
-              `the archive lacks ${name}`,
-            );
-          }
-        });
+        await expert.waitForText("Its download has started");
+        await expert.confirmButton("Delete all");
+        const directory = environment.getDownloadDirectory("expert");
+        const getSize = (name: string): number | undefined =>
+          statSync(`${directory}/${name}`, { throwIfNoEntry: false })?.size;
+        for (const [name, data] of Object.entries(files)) {
+          const content = typeof data === "number" ? Buffer.alloc(data) : Buffer.from(data);
+          await waitUntil(`${name} is downloaded`, (): boolean => getSize(name) === content.length);
+          assert.ok(readFileSync(`${directory}/${name}`).equals(content), `${name} differs`);
+        }
       },
       { browsers: { expert: "firefox" }, withoutNodes: true },
     ));

@@ -141,12 +141,15 @@ void describe("the storage worker", PARALLEL, (): void => {
         );
       // Chromium cannot open IndexedDB on a full disk.
       await page.evaluate('indexedDB.open = () => { throw new DOMException("the disk is full", "UnknownError"); }');
-      const names = await listNames();
-      assert.match(names, /plain/);
+      assert.equal(await listNames(), "overlaid,plain");
+      const fileId = JSON.stringify({ role: "expert", sessionId: "store", transferId: "2" });
+      const readFile = `import("./index.js").then(async (sdk) => (await sdk.openStoredFile(${fileId})).text()).catch(String)`;
+      const text = await page.evaluate(readFile);
       await page.evaluate("delete indexedDB.open");
       assert.equal(await listNames(), "overlaid,plain");
-      await expectFailure("the listing has only plain", (): void =>
-        assert.equal(names, "overlaid,plain", `without IndexedDB, the listing has only ${names}`),
+      assert.equal(await page.evaluate(readFile), "text");
+      await expectFailure("cannot read transfer 2, as on a full disk", (): void =>
+        assert.equal(text, "text", String(text)),
       );
     }, CHROMIUM));
 
