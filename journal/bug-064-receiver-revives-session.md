@@ -16,3 +16,6 @@ its verified file. An interrupted receiver now always connects (`TestInterrupted
 **Cost.** One more API request for each connection.
 
 **Tests.** `TestLateOfferDoesNotCreateADeletedSession`.
+
+**A receiver that never joined.** That exception also covered a store that had reached no node, and an independent model tester saw it create the deleted session again. It now
+applies only to a store with a partial file or the record of a publication (`TestInterruptedReceiverWithoutAFileDoesNotCreateADeletedSession`).

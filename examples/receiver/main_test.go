@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -22,6 +23,7 @@ import (
 	"github.com/galewright/galewright/internal/server/admin"
 	"github.com/galewright/galewright/internal/server/admin/webhook"
 	"github.com/galewright/galewright/internal/server/signaling"
+	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -150,17 +152,36 @@ func TestLateOfferDoesNotCreateADeletedSession(t *testing.T) {
 	require.NoDirExists(t, filepath.Join(f.pool.outputDirectory, sessionID))
 }
 
+// interruptReceiver leaves the store and the marker of a receiver that has reached no node.
+func interruptReceiver(t *testing.T, pool *receiverPool, hasPartialFile bool) {
+	store := client.NewDirectoryStore(filepath.Join(pool.outputDirectory, sessionID))
+	stored, err := store.OpenSession(sessionID, client.Expert)
+	require.NoError(t, err)
+	if hasPartialFile {
+		file, _, err := stored.OpenFile(1, 1, &client.FileInfo{Name: "a", Size: 1, ChunkSize: wire.ChunkSize, Digest: make([]byte, 32)})
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	require.NoError(t, errors.Join(stored.Close(), createMarker(pool.getPendingPath(sessionID))))
+}
+
 // The SDK publishes a verified file once a node has told it that the session is gone.
 func TestInterruptedReceiverStillConnectsAfterItsSessionIsDeleted(t *testing.T) {
 	f := startFixture(t, time.Minute, nil)
-	directory := filepath.Join(f.pool.outputDirectory, sessionID)
-	require.NoError(t, os.Mkdir(directory, 0o700))
-	require.NoError(t, createMarker(f.pool.getPendingPath(sessionID)))
+	interruptReceiver(t, f.pool, true)
 	require.NoError(t, f.pool.resumeReceivers(t.Context()))
-	testsupport.WaitUntil(t, "the store is opened", func() bool {
-		entries, _ := os.ReadDir(directory)
-		return len(entries) > 0
+	testsupport.WaitUntil(t, "the receiver has connected", func() bool { return f.pool.checkSession(t.Context(), sessionID) == nil })
+}
+
+func TestInterruptedReceiverWithoutAFileDoesNotCreateADeletedSession(t *testing.T) {
+	f := startFixture(t, time.Minute, nil)
+	interruptReceiver(t, f.pool, false)
+	require.NoError(t, f.pool.resumeReceivers(t.Context()))
+	testsupport.WaitUntil(t, "the offer is discarded", func() bool {
+		_, err := os.Stat(f.pool.getPendingPath(sessionID))
+		return errors.Is(err, os.ErrNotExist)
 	})
+	require.ErrorIs(t, f.pool.checkSession(t.Context(), sessionID), errSessionNotFound)
 }
 
 // refusingDialer stands for the closed listeners of a cluster that awaits a restore.

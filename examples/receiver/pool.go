@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,14 +73,23 @@ func (p *receiverPool) startReceiver(ctx context.Context, sessionID string) erro
 		return nil
 	}
 	_, markerErr := os.Stat(p.getPendingPath(sessionID))
-	_, storeErr := os.Stat(filepath.Join(p.outputDirectory, sessionID))
+	wasInterrupted := markerErr == nil && holdsTransfer(filepath.Join(p.outputDirectory, sessionID))
 	if err := createMarker(p.getPendingPath(sessionID)); err != nil {
 		return err
 	}
 	offers := make(chan struct{}, 1)
 	p.offers[sessionID] = offers
-	p.receivers.Go(func() { p.runReceiver(ctx, sessionID, offers, markerErr == nil && storeErr == nil) })
+	p.receivers.Go(func() { p.runReceiver(ctx, sessionID, offers, wasInterrupted) })
 	return nil
+}
+
+// holdsTransfer reports whether a directory store has a partial file or the record of a publication.
+// Any other store may never have joined its session, and would then create it again.
+func holdsTransfer(directory string) bool {
+	paths, _ := fs.Glob(os.DirFS(directory), ".galewright/*/*/*") // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		return slices.Contains([]string{".part", ".pending", ".name"}, filepath.Ext(path))
+	})
 }
 
 func (p *receiverPool) runReceiver(ctx context.Context, sessionID string, offers chan struct{}, wasInterrupted bool) {
