@@ -32,6 +32,28 @@ func TestCommandsSurviveCrashesThatBeginWithTheSender(t *testing.T) {
 	testCommandCrashes(t, 2*interruptedFileSize, true)
 }
 
+// A sender prints its byte count only at its exit, so no later crash may hit the one that is checked.
+func TestFirstRestartedSenderSendsOnlyUnsavedBytes(t *testing.T) {
+	const size = interruptedFileSize
+	s := newCommandSession(t, sharedCluster)
+	source := s.writeSource("scan.bin", size)
+	firstSender, firstReceiver := s.startSender(source), s.startReceiver()
+	savedAtSenderCrash := s.waitForSavedBytes(size / 8)
+	firstSender.kill()
+	sender := s.startSender(source, "--end-session")
+	savedAtReceiverCrash := s.waitForSavedBytes(savedAtSenderCrash + size/4)
+	firstReceiver.kill()
+	require.Empty(t, listVisibleFiles(t, s.outputDirectory))
+	receiver := s.startReceiver()
+
+	s.waitForSavedBytes(size - 1)
+	sender.requireExit(0, "sent scan.bin")
+	receiver.requireExit(0, "received ")
+	s.requireReceived("scan.bin", size)
+	require.LessOrEqual(t, sender.parseTransferredBytes(), size-savedAtSenderCrash)
+	require.LessOrEqual(t, receiver.parseTransferredBytes(), size-savedAtReceiverCrash)
+}
+
 func TestCommandsSurviveCrashesAt2GiB(t *testing.T) {
 	if os.Getenv("GALEWRIGHT_TEST_LARGE_FILE") == "" {
 		t.Skip("GALEWRIGHT_TEST_LARGE_FILE is not set; the test needs 4 GiB of disk space")
@@ -54,7 +76,6 @@ func testCommandCrashes(t *testing.T, size int64, crashesSenderFirst bool) {
 		s.waitForSavedBytes(savedBytes)
 	}
 
-	// The receiver's crash loses unsaved bytes, which the running sender must resend. So only a later sender's count is exact.
 	savedAtReceiverCrash := s.waitForSavedBytes(size / 8)
 	firstReceiver.kill()
 	require.Empty(t, listVisibleFiles(t, s.outputDirectory))

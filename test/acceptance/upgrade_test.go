@@ -19,8 +19,14 @@ import (
 // testdata/upgrade/generate.go describes the stores.
 func TestStoresOfPreviousReleaseResume(t *testing.T) {
 	t.Parallel()
+	for _, release := range []string{"c525ea2", "a457f88", "bfc521f"} {
+		t.Run(release, func(t *testing.T) { checkStoresResume(t, release) })
+	}
+}
+
+func checkStoresResume(t *testing.T, release string) {
 	const fileSize, minSavedSize = 1 << 20, 6 * wire.ChunkSize
-	archive, err := zip.OpenReader("testdata/upgrade/stores.zip")
+	archive, err := zip.OpenReader("testdata/upgrade/" + release + ".zip")
 	require.NoError(t, err)
 	defer archive.Close()
 	directory := t.TempDir()

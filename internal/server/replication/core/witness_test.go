@@ -107,15 +107,23 @@ func TestRandomProcessRestartsLoseNoCommit(t *testing.T) {
 }
 
 func TestProcessResumesAfterAnInterruptedFence(t *testing.T) {
+	interruptedCount := 0
 	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 20 * time.Millisecond {
 		f := newLoadedFixture(t, 1, 5, 1)
 		f.Node(1).Crash()
 		f.commitRepeatedly(1)
+		getTerm := func(id core.NodeID) uint64 { return f.Node(id).Image.GetLog(0).GetCurrentTerm() }
+		term := getTerm(4)
 		f.Node(3).Kill()
 		f.Node(3).Start()
 		f.Node(2).SyncDelay = 100 * time.Millisecond
 		f.RunFor(delay)
+		// Only the fence raises the term so soon, and node 3 restarts until the slow node 2 has answered it.
+		if getTerm(4) > term && getTerm(5) > term && f.Node(3).Core.GetStatus().Shards[0].Role == core.RoleRestarting {
+			interruptedCount++
+		}
 		f.Node(2).Crash()
 		require.True(t, f.commitWithin(0, blockedTime), "node 2 stopped after %v", delay)
 	}
+	require.Positive(t, interruptedCount, "no crash of node 2 fell into the fence")
 }

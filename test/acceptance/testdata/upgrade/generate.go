@@ -1,6 +1,6 @@
-// This program wrote the content of stores.zip. It runs in a checkout of commit c525ea2:
+// This program wrote the content of each COMMIT.zip. It runs in a checkout of that commit, with a node of the same:
 //
-//	go run ./generate URL FIELD_TOKEN EXPERT_TOKEN && zip -r stores.zip field expert
+//	go run ./generate URL FIELD_TOKEN EXPERT_TOKEN && zip -r COMMIT.zip field expert
 //
 // The tokens name the session "upgrade".
 package main
