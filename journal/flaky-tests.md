@@ -99,3 +99,11 @@ With a core for each copy, 5 of 105 runs still failed, because Chromium kept its
 Go nominates a pair only once it has the new password, which this test withholds, so Chromium rightly stayed on the nominated pair while that worked. The test now drops the packets of
 the old sockets, as the fault behind a real restart does, and requires a socket that is none of them. Chromium takes 5 to 8 s to give them up, so that wait has 8 s more. The page's other
 limits stay at 10 s, and the outer one, which includes Chromium's start and hid the page's message, is a minute instead of 20 s.
+
+## Three browser tests of files on starved cores
+
+| Test | Cause | Change |
+|---|---|---|
+| "a file survives a reload of the sender and a second tab at the receiver", 1 failure in 18 | The second tab took 8 to 13 s to load, and the first finished the file meanwhile, so it was never `active` there | Until the takeover, the link carries only 40% of the rest |
+| Any download soon after a page opens, 1 in 13 | A stored file's row is replaced when its session reports the file. The key press then reached the page's body | `clickButton` repeats a press that produced no click |
+| "300 photos", 43 s of a 60 s wait | No stall: files completed in every 2 s, at 2 to 10 a second. Each takes about ten syncs, and the forced collections took 27 s of 70 in the storage worker | The wait fails after 30 s without a completion, which is how the hang showed. It no longer bounds the total |

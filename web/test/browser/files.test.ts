@@ -31,13 +31,20 @@ test("a file survives a reload of the sender and a second tab at the receiver", 
     const path = createRandomFile(environment, FILE_NAME, FILE_SIZE);
     await field.sendFile(path);
     const savedBeforeReload = await waitForProgress(field);
+    // A slow machine would finish the file while the second tab loads, so the link carries only part of the rest until then.
+    const quota = Math.round((FILE_SIZE - savedBeforeReload) * 0.4);
+    await environment.network.addFaultRules(`ip saddr 10.1.0.0/16 meta length > 600 quota over ${quota} bytes drop`);
     await field.page.reload();
     assert.ok((await field.getSavedBytes(FILE_NAME)) >= savedBeforeReload);
 
-    const savedBeforeTakeover = await waitForProgress(expert);
+    const savedBeforeTakeover = await waitUntil("more bytes are saved", async (): Promise<number> => {
+      const savedBytes = await expert.getSavedBytes(FILE_NAME);
+      return savedBytes > savedBeforeReload + quota / 4 ? savedBytes : 0;
+    });
     const secondTab = await CallPage.open(environment, "expert");
     await expert.waitForText("continues in another tab");
     assert.ok((await secondTab.getSavedBytes(FILE_NAME)) >= savedBeforeTakeover);
+    await environment.network.removeFaults();
     await field.waitForTransfer(FILE_NAME, "completed");
     await secondTab.page.reload();
     assert.equal(await secondTab.downloadDigest(FILE_NAME), await computeDigest(path));

@@ -20,14 +20,17 @@ import { waitUntil } from "../support/process.js";
 import { connectSdkPage, waitForExpression, waitForReason } from "../support/sdk-page.js";
 
 /**
- * What version 0.1 stored in both browsers of the session "upgrade": finished.bin is received, 1,114,112 bytes of
+ * Returns what `version` stored in both browsers of the session "upgrade": finished.bin is received, over 1,100,000 bytes of
  * partial.bin are saved, and the field peer has muted while offline. Byte N of either file is N modulo 251.
  */
-const OLD_STORAGE = JSON.parse(gunzipSync(readFileSync("test/fixtures/storage-0.1.json.gz")).toString()) as Record<
-  Role,
-  StorageImage
->;
+function loadStorageImages(version: string): Record<Role, StorageImage> {
+  const text = gunzipSync(readFileSync(`test/fixtures/storage-${version}.json.gz`)).toString();
+  return JSON.parse(text) as Record<Role, StorageImage>;
+}
 
+const OLD_STORAGE = loadStorageImages("0.1");
+
+const STALL_TIMEOUT_MS = 30_000;
 const GC_FLAGS: string[] = ["--js-flags=--expose-gc"];
 
 function computePatternDigest(length: number): string {
@@ -40,13 +43,24 @@ function restoreImage(page: Page, image: StorageImage): Promise<void> {
   return page.evaluate((restored: StorageImage): Promise<void> => restoreStorage(restored), image);
 }
 
+/** Fails if none completes for STALL_TIMEOUT_MS. Each file takes about ten syncs, so the total depends on the machine. */
 async function waitForCompletions(page: Page, count: number): Promise<Transfer[]> {
-  return waitUntil(`${count} transfers have completed`, async (): Promise<Transfer[] | undefined> => {
-    const completed = (await page.evaluate((): Transfer[] => Object.values(transfers))).filter(
-      ({ state }: Transfer): boolean => state === "completed",
+  const listCompleted = (): Transfer[] =>
+    Object.values(transfers).filter(({ state }: Transfer): boolean => state === "completed");
+  for (let completedCount = 0; completedCount < count;) {
+    const countIfHigher = async (): Promise<number> => {
+      const { length } = await page.evaluate(listCompleted);
+      return length > completedCount ? length : 0;
+    };
+    completedCount = await waitUntil(
+      `over ${completedCount} transfers have completed`,
+      countIfHigher,
+      STALL_TIMEOUT_MS,
     );
-    return completed.length === count ? completed : undefined;
-  });
+  }
+  const completed = await page.evaluate(listCompleted);
+  assert.equal(completed.length, count);
+  return completed;
 }
 
 describe("browser storage", PARALLEL, (): void => {
@@ -201,31 +215,34 @@ describe("browser storage", PARALLEL, (): void => {
       { browsers: { field: "chromium", expert: "chromium" }, chromiumFlags: { field: GC_FLAGS, expert: GC_FLAGS } },
     ));
 
-  test("storage of version 0.1 opens whole, and its half-finished transfer resumes", (): Promise<void> =>
-    Environment.run(async (environment: Environment): Promise<void> => {
-      environment.sessionId = "upgrade";
-      const creator = await connectSdkPage(environment, "field");
-      await waitForReason(creator, "peer_absent");
-      await creator.evaluate((): Promise<void> => session.close());
-      await restoreImage(creator, OLD_STORAGE.field);
-      await restoreImage(await environment.openTab("expert", BLANK_URL), OLD_STORAGE.expert);
+  for (const [version, finishedName] of [
+    ["0.1", `received-${String(0x40e088d694ba3245n)}`],
+    ["bfc521f", "finished.bin"],
+  ] as const) {
+    test(`storage of version ${version} opens whole, and its half-finished transfer resumes`, (): Promise<void> =>
+      Environment.run(async (environment: Environment): Promise<void> => {
+        const images = loadStorageImages(version);
+        environment.sessionId = "upgrade";
+        const creator = await connectSdkPage(environment, "field");
+        await waitForReason(creator, "peer_absent");
+        await creator.evaluate((): Promise<void> => session.close());
+        await restoreImage(creator, images.field);
+        await restoreImage(await environment.openTab("expert", BLANK_URL), images.expert);
 
-      const [field, receiver] = await Promise.all([
-        CallPage.open(environment, "field"),
-        connectSdkPage(environment, "expert"),
-      ]);
-      await waitForCompletions(receiver, 1);
-      const { receivedBytes } = await receiver.evaluate((): Promise<Statistics> => session.getStatistics());
-      assert.ok(receivedBytes > 0 && receivedBytes < 1_000_000, `${receivedBytes} bytes were received`);
-      const expert = await CallPage.open(environment, "expert");
-      await waitUntilHealthy({ field, expert });
-      await expert.waitForText("The technician is muted");
-      assert.equal(await expert.downloadDigest("partial.bin"), computePatternDigest(2_000_000));
-      assert.equal(
-        await expert.downloadDigest(`received-${String(0x40e088d694ba3245n)}`),
-        computePatternDigest(100_000),
-      );
-    }));
+        const [field, receiver] = await Promise.all([
+          CallPage.open(environment, "field"),
+          connectSdkPage(environment, "expert"),
+        ]);
+        await waitForCompletions(receiver, 1);
+        const { receivedBytes } = await receiver.evaluate((): Promise<Statistics> => session.getStatistics());
+        assert.ok(receivedBytes > 0 && receivedBytes < 1_000_000, `${receivedBytes} bytes were received`);
+        const expert = await CallPage.open(environment, "expert");
+        await waitUntilHealthy({ field, expert });
+        await expert.waitForText("The technician is muted");
+        assert.equal(await expert.downloadDigest("partial.bin"), computePatternDigest(2_000_000));
+        assert.equal(await expert.downloadDigest(finishedName), computePatternDigest(100_000));
+      }));
+  }
 
   test("retention removes no file, and only the record of a closed and idle session without files", (): Promise<void> =>
     Environment.run(

@@ -2,7 +2,7 @@ import { createHash, randomBytes } from "node:crypto";
 import { appendFileSync, createReadStream, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
-import type { ElementHandle, Page } from "puppeteer-core";
+import type { Page } from "puppeteer-core";
 import type { PathKind, Role, Status, Transfer } from "../../src/index.js";
 import type { Probe } from "../pages/probe.js";
 import { PAGE_URL, type Environment } from "./environment.js";
@@ -70,16 +70,25 @@ export class CallPage {
 
   /** Clicks the enabled button with the text `name` inside an element that matches `scope`. */
   async clickButton(name: string, scope: string = "body"): Promise<void> {
-    const findButton = (query: string, text: string): Element | undefined =>
-      [...document.querySelectorAll(query)].find(
-        (button: Element): boolean => button.textContent === text && button.checkVisibility(),
+    const focusButton = (query: string, text: string): { isClicked: boolean } | undefined => {
+      const button = [...document.querySelectorAll<HTMLElement>(query)].find(
+        (candidate: Element): boolean => candidate.textContent === text && candidate.checkVisibility(),
       );
+      const outcome = { isClicked: false };
+      button?.addEventListener("click", (): void => void (outcome.isClicked = true));
+      button?.focus();
+      return button && document.activeElement === button ? outcome : undefined;
+    };
     await this.page.bringToFront();
-    const button = await waitUntil(`${scope} has the button "${name}"`, async (): Promise<ElementHandle<Node> | null> =>
-      (await this.page.evaluateHandle(findButton, `${scope} button:enabled`, name)).asElement(),
-    );
-    // A key press reaches the button even if the layout shifts meanwhile.
-    await (button as ElementHandle).press("Enter");
+    // A stored file's row is replaced when its session reports the file, which takes the focus from its button.
+    await waitUntil(`the button "${name}" in ${scope} is clicked`, async (): Promise<boolean> => {
+      const outcome = await this.page.evaluateHandle(focusButton, `${scope} button:enabled`, name);
+      if (!(await outcome.jsonValue())) return false;
+      // A key press reaches the button even if the layout shifts meanwhile.
+      await this.page.keyboard.press("Enter");
+      // A click that navigates invalidates the handle.
+      return (await outcome.jsonValue().catch((): undefined => undefined))?.isClicked ?? true;
+    });
   }
 
   /** Clicks a button that asks a question, and agrees. */
