@@ -24,6 +24,7 @@ func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 		excessCount = min(excessCount, 0)
 	}
 	e.depth.multiplyScale(math.Pow(tuned.decreaseGain, excessCount), jitter)
+	e.yieldToFullRelay(excessCount, jitter)
 
 	droppedRatio, isRefuted := e.detector.addOutcomes(now, report.Outcomes), false
 	isTest := droppedRatio == 0
@@ -39,6 +40,16 @@ func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 		*memory = overflowMemory{burstScale: min(memory.burstScale/tuned.scaleGain, 1), growthScale: 1}
 		e.uncongestedRoundCount, e.congestedRate = math.Inf(1), 0
 	}
+}
+
+// yieldToFullRelay lowers the limit of a relayed flow for each of excessCount losses in a short shared queue. Each of a
+// relay's many flows loses too few packets to prove an overflow in time. Bursts that arrive whole only look shared.
+func (e *Estimator) yieldToFullRelay(excessCount float64, jitter time.Duration) {
+	if excessCount <= 0 || e.state == compete || e.spacing.isUnspaced() || !e.isShortRelayQueue(e.depth.getPeak(jitter)/2) {
+		return
+	}
+	e.setLimit(max(e.limit*math.Pow(tuned.yieldGain, excessCount), min(e.limit, tuned.startRate)))
+	e.congestedRate = e.limit
 }
 
 func (e *Estimator) handleOverflow(now time.Duration, droppedRatio float64, isTest bool) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/linkmodel"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -28,13 +27,9 @@ func newFIFOEgress(link *linkmodel.Link) relayEgress { return fifoEgress{link} }
 
 // A relay has such a queue if its link is slower than its egress limit.
 func TestFullRelayWithOneQueueDropsLittle(t *testing.T) {
-	const failingSeed = 5
 	for seed := uint64(1); seed <= 5; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if seed == failingSeed {
-				knownissue.ExpectFailure(t, "percent of packets dropped")
-			}
 			result := measureFullEgress(newSimulation(t, seed), newFIFOEgress)
 			require.GreaterOrEqual(t, result["%fresh"], 95.0)
 			require.LessOrEqual(t, result["%dropped"], 1.0, "percent of packets dropped")
