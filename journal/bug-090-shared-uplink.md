@@ -60,3 +60,28 @@ The site of four misses its bound on one seed of twenty with the old code too, a
 Eight calls on 2 Mbit/s still stall on 7 seeds of 72, for up to 5 s, against 15 and 30 s.
 
 **Tests.** `TestSixteenCallsOnOneCellularLinkDoNotStall` and `TestTwelveCallsOnOneSatelliteLinkDoNotStall`.
+
+## Four uploads in a short satellite queue (partly fixed)
+
+**Cause.** The queue of 50 ms hides in the link's jitter, so the calls find it only by overflowing it. Each overflow begins while the loss ratio, and with it the parity, is low.
+At a round trip of 520 ms, one resend leaves a gap of almost a second, and a second loss is a stall.
+
+**Fix.** From a round trip of 500 ms, a route that shares a short queue which has overflowed sends at least 25% parity, and 100% for keyframes and resent fragments.
+
+| Option | Seeds of 200 that stall | Fresh frames, % |
+|---|---|---|
+| None | 14 | 89.0 |
+| The limit falls by 3% at each loss in the full queue | 19 | 90.7 |
+| At least 25% parity | 4 | 87.6 |
+| 100% for resent fragments | 7 | 88.9 |
+| Both, from 250 ms. It lowered TCP's share beside a site | 2 | 87.9 |
+| That, and the limit falls by 10% at each such loss | 4 | 87.4 |
+| 40% and 100% | 1 | 82.7 |
+| Both, from a least round trip of 500 ms (kept) | 2 | 87.6 |
+
+On 400 other seeds, 2 stall instead of 20, and the longest stall of all 600 is 1.2 s instead of 14.
+
+**Cost.** Such a site uses up to a fifth of its video rate for parity. No family of 40 held-out cases is significantly worse, nor is any of five families on 300 cases.
+On those, the mean stall of a call beside TCP is 0.77 s instead of 0.65.
+
+**Test.** `TestFourUploadsOnOneSatelliteLinkRarelyStall`. The test of all 200 seeds is still expected to fail.

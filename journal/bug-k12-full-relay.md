@@ -23,5 +23,23 @@ Their p1 of fresh frames fell from 96.4% to 94.5%. Larger scales and WebRTC were
 
 **Test.** `TestSessionsThatFillARelayDoNotFreezeItsResidents`, whose model takes the relay's constant. Two tests of the egress state the queue's length, and now state the new one as exactly.
 
-**An earlier test, restored.** `TestFullRelayWithOneQueueDropsLittle` has one FIFO of 50 ms and a bound of 1%. Seed 5 still drops 1.24%, and is expected to fail.
+**An earlier test, restored.** `TestFullRelayWithOneQueueDropsLittle` has one FIFO of 50 ms and a bound of 1%. Seed 5 dropped 1.24%.
 The guess that 200 ms would cure this model too was wrong: four seeds then drop nothing, but seed 3 drops 2.1%.
+
+## A relay whose link is slower than its limit
+
+**Cause.** The link's one short queue overflowed every few seconds. Each of 40 flows lost too few packets to prove an overflow, so it only lowered its threshold and kept growing.
+
+**Fix.** A relayed flow in a shared queue of under 100 ms lowers its limit by 10% for each loss that the full queue explains, but not below the start rate, and then grows slowly.
+
+| Option | Mean drops, % | Seeds above 1% | Objection |
+|---|---|---|---|
+| None | 0.82 | 11 of 64 | |
+| 3% for each loss, on any route | 0.73 | 6 of 48 | No real gain |
+| 10%, on any route | 0.52 | 0 of 48 | Three other tests and the family `batches` became worse |
+| 10%, on relayed routes | 0.54 | 1 of 48 | With relayed calls, `batches` used 90% of its link instead of 94% |
+| The same, unless bursts arrive whole (kept) | 0.55 | 1 of 64 | |
+
+**Cost.** The corpus has direct calls, so it also ran with every call relayed. No family of 40 held-out cases was significantly worse. Real relays were not measured, and byte-scaled load tests deliver their bursts whole.
+
+**Test.** `TestFullRelayWithOneQueueDropsLittle`, now on all five seeds.

@@ -122,6 +122,11 @@ func (e *Estimator) GetRoundTrip() time.Duration {
 // IsShared reports whether the route's packets wait for those of other flows, or have at about this rate.
 func (e *Estimator) IsShared() bool { return e.spacing.isShared() || e.isNearCongestion() }
 
+// SharesOverflowingQueue reports whether the route shares a short queue that has recently overflowed.
+func (e *Estimator) SharesOverflowingQueue() bool {
+	return e.IsShared() && e.GetBurstScale() < tuned.scaleGain
+}
+
 // AddReturnTime takes a report that left at sentAt and came back on the route itself. It corrects too short a
 // round trip, which HandleReport cannot measure if copies on a faster route bring every arrival first.
 func (e *Estimator) AddReturnTime(now, sentAt time.Duration) {

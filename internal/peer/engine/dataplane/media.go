@@ -21,7 +21,9 @@ const (
 	maxPriorityShare = 0.9
 	// From parityRoundTrip on, a resent fragment leaves a visible gap, so parity accompanies video.
 	parityRoundTrip = 250 * time.Millisecond
-	// Each fragment then earns parityLossGain times the loss ratio in parity, within these bounds.
+	// From stallingRoundTrip on, a resent fragment that is lost too stalls the picture.
+	stallingRoundTrip = 2 * parityRoundTrip
+	// Each fragment with parity earns parityLossGain times the loss ratio of it, within these bounds.
 	parityLossGain = 5
 	minParityRatio = 0.05
 	maxParityRatio = 0.9
@@ -139,6 +141,10 @@ func getProtection(via *route.Route) (protection video.Protection) {
 	if repairTime >= parityRoundTrip {
 		gain := parityLossGain * max(via.GetMeanLossRatio()/heavyLossRatio, 1)
 		protection.Delta = min(max(gain*via.GetExpectedLossRatio(), minParityRatio), maxParityRatio)
+	}
+	if roundTrip, _ := via.GetDelays(); roundTrip >= stallingRoundTrip && via.Estimator.SharesOverflowingQueue() {
+		// Each overflow starts while the loss ratio is low, and would also drop some of the resent fragments.
+		return video.Protection{Delta: max(protection.Delta, urgentParityRatio), Urgent: 1}
 	}
 	if via.MayLosePackets() || protection.Delta > 0 {
 		protection.Urgent = max(min(2*protection.Delta, 1), urgentParityRatio)

@@ -37,11 +37,17 @@ func TestTwelveCallsOnOneSatelliteLinkDoNotStall(t *testing.T) {
 	requireMeanStall(t, site, 8, 0.5)
 }
 
+var fourSatelliteUploads = buildCalls(4, 4, properties{Rate: 2 * mbps, QueueBytes: 12_500, Delay: 260 * ms, Jitter: 58 * ms, Reorder: 0.02})
+
+func TestFourUploadsOnOneSatelliteLinkRarelyStall(t *testing.T) {
+	t.Parallel()
+	requireMeanStall(t, fourSatelliteUploads, 60, 0.05)
+}
+
 func TestFourUploadsOnOneSatelliteLinkStallOnNoSeed(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "seconds of stall")
-	site := buildCalls(4, 4, properties{Rate: 2 * mbps, QueueBytes: 12_500, Delay: 260 * ms, Jitter: 58 * ms, Reorder: 0.02})
 	for seed := range uint64(200) {
-		require.Zero(t, site.measure(newSimulation(t, seed))["stall-s"], "seconds of stall on seed %d", seed)
+		require.Zero(t, fourSatelliteUploads.measure(newSimulation(t, seed))["stall-s"], "seconds of stall on seed %d", seed)
 	}
 }
