@@ -53,7 +53,8 @@ Cells are mean seconds frozen of 75 on eight seeds, at 620 ms, with a file in ea
 | No such trial, and the capacity is at most the link's rate | 7.4 | 4.5 | 10.4 | 2.0 |
 | No such trial, and no packet time in the noise | 3.3 | 2.7 | 9.4 | 0.2 |
 | All three causes. A photo at 500 kbit/s took up to 6% longer, and missed its test's limit | 0.3 | 0 | 0 | 0 |
-| The same, but 5 ms of noise always count (kept) | 1.0 | 0.3 | 0.4 | 0.3 |
+| The same, but 5 ms of noise always count. Five of six real calls froze for 1 to 2 s | 1.0 | 0.3 | 0.4 | 0.3 |
+| The same, but that part vanishes below 400 kbit/s (kept) | 0.3 | 0 | 0 | 0 |
 
 **Cost.** If a site shapes only UDP, to between 100 and 200 kbit/s, the call stays on UDP with a small picture and slow files. A policer is still left.
 No family of 40 held-out corpus cases is worse.

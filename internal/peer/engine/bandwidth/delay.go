@@ -105,8 +105,9 @@ func (f *delayFilter) getReturnQueue() time.Duration {
 // getJitter returns the delay above the base that packets have without any queue.
 func (f *delayFilter) getJitter() time.Duration {
 	noise := min(f.returnNoise, 2*f.noise)
-	// On a narrow link, the wait for one packet is noise in both directions. As jitter, most of it would hide a full queue.
-	packetNoise := min(f.packetTime-tuned.visibleQueue, noise-tuned.visibleQueue/2)
+	// On a narrow link, the wait for one packet is noise in both directions. As jitter, it would hide a full queue.
+	// The shorter that wait is, the more of the noise may be real.
+	packetNoise := min(f.packetTime-tuned.visibleQueue, noise-max(tuned.standingPeriod/2-f.packetTime, 0))
 	return scaleDuration(noise-max(packetNoise, 0), jitterGain)
 }
 
