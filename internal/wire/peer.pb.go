@@ -295,6 +295,8 @@ type DeviceChoices struct {
 	Actions []*Action `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
 	// On the clock of chosen_at_ms. Each hop adds the time for which it has held the message.
 	SentAtMs int64 `protobuf:"varint,4,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
+	// When the device's token was issued, in Unix seconds. Only nodes send it.
+	TokenIssuedAt int64 `protobuf:"varint,5,opt,name=token_issued_at,json=tokenIssuedAt,proto3" json:"tokenIssuedAt,omitempty"`
 }
 
 func (x *DeviceChoices) Reset() {
@@ -327,6 +329,13 @@ func (x *DeviceChoices) GetActions() []*Action {
 func (x *DeviceChoices) GetSentAtMs() int64 {
 	if x != nil {
 		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *DeviceChoices) GetTokenIssuedAt() int64 {
+	if x != nil {
+		return x.TokenIssuedAt
 	}
 	return 0
 }
@@ -473,6 +482,7 @@ func (m *DeviceChoices) CloneVT() *DeviceChoices {
 	r.Role = m.Role
 	r.InstanceId = m.InstanceId
 	r.SentAtMs = m.SentAtMs
+	r.TokenIssuedAt = m.TokenIssuedAt
 	r.Actions = protobuf_go_lite.CloneVTSlice(m.Actions)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -664,6 +674,9 @@ func (this *DeviceChoices) EqualVT(that *DeviceChoices) bool {
 		return false
 	}
 	if this.SentAtMs != that.SentAtMs {
+		return false
+	}
+	if this.TokenIssuedAt != that.TokenIssuedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1035,6 +1048,11 @@ func (m *DeviceChoices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.TokenIssuedAt != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TokenIssuedAt))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.SentAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
 		i--
@@ -1253,6 +1271,7 @@ func (m *DeviceChoices) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TokenIssuedAt)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1771,6 +1790,15 @@ func (m *DeviceChoices) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SentAtMs = 0
 			m.SentAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenIssuedAt", wireType)
+			}
+			m.TokenIssuedAt = 0
+			m.TokenIssuedAt, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -276,6 +276,8 @@ type Action struct {
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The device's Unix time of an action that no registered instance has merged yet; otherwise 0.
 	ChosenAtMs int64 `protobuf:"varint,5,opt,name=chosen_at_ms,json=chosenAtMs,proto3" json:"chosenAtMs,omitempty"`
+	// If the action copies a choice on another device, the cluster's Unix time of that choice; otherwise 0.
+	OriginalAtMs int64 `protobuf:"varint,6,opt,name=original_at_ms,json=originalAtMs,proto3" json:"originalAtMs,omitempty"`
 }
 
 func (x *Action) Reset() {
@@ -315,6 +317,13 @@ func (x *Action) GetGeneration() uint64 {
 func (x *Action) GetChosenAtMs() int64 {
 	if x != nil {
 		return x.ChosenAtMs
+	}
+	return 0
+}
+
+func (x *Action) GetOriginalAtMs() int64 {
+	if x != nil {
+		return x.OriginalAtMs
 	}
 	return 0
 }
@@ -438,6 +447,7 @@ func (m *Action) CloneVT() *Action {
 	r.Transfer = m.Transfer
 	r.Generation = m.Generation
 	r.ChosenAtMs = m.ChosenAtMs
+	r.OriginalAtMs = m.OriginalAtMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -571,6 +581,9 @@ func (this *Action) EqualVT(that *Action) bool {
 		return false
 	}
 	if this.ChosenAtMs != that.ChosenAtMs {
+		return false
+	}
+	if this.OriginalAtMs != that.OriginalAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -876,6 +889,11 @@ func (m *Action) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.OriginalAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OriginalAtMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ChosenAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ChosenAtMs))
 		i--
@@ -1053,6 +1071,7 @@ func (m *Action) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Transfer)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ChosenAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OriginalAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1532,6 +1551,15 @@ func (m *Action) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChosenAtMs = 0
 			m.ChosenAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalAtMs", wireType)
+			}
+			m.OriginalAtMs = 0
+			m.OriginalAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
