@@ -1251,6 +1251,8 @@ type Update struct {
 	CreatedAtMs int64 `protobuf:"varint,15,opt,name=created_at_ms,json=createdAtMs,proto3" json:"createdAtMs,omitempty"`
 	// With REGISTRY_ROLLED_BACK: the transfers without a record that their senders have reported as cancelled.
 	LostCancellations []uint64 `protobuf:"fixed64,40,rep,packed,name=lost_cancellations,json=lostCancellations,proto3" json:"lostCancellations,omitempty"`
+	// Accompanies created_at_ms. A token issued before this Unix time, in seconds, belongs to an earlier session with the ID.
+	MinTokenIssuedAt int64 `protobuf:"varint,31,opt,name=min_token_issued_at,json=minTokenIssuedAt,proto3" json:"minTokenIssuedAt,omitempty"`
 }
 
 func (x *Update) Reset() {
@@ -1320,6 +1322,13 @@ func (x *Update) GetLostCancellations() []uint64 {
 		return x.LostCancellations
 	}
 	return nil
+}
+
+func (x *Update) GetMinTokenIssuedAt() int64 {
+	if x != nil {
+		return x.MinTokenIssuedAt
+	}
+	return 0
 }
 
 // A gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
@@ -1726,6 +1735,7 @@ func (m *Update) CloneVT() *Update {
 	r.Version = m.Version
 	r.EndReason = m.EndReason
 	r.CreatedAtMs = m.CreatedAtMs
+	r.MinTokenIssuedAt = m.MinTokenIssuedAt
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.PathConfigs = protobuf_go_lite.CloneVTSlice(m.PathConfigs)
 	r.Peers = protobuf_go_lite.CloneVTSlice(m.Peers)
@@ -2152,6 +2162,9 @@ func (this *Update) EqualVT(that *Update) bool {
 		return false
 	}
 	if this.CreatedAtMs != that.CreatedAtMs {
+		return false
+	}
+	if this.MinTokenIssuedAt != that.MinTokenIssuedAt {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.LostCancellations, that.LostCancellations) {
@@ -2938,6 +2951,13 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.MinTokenIssuedAt != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinTokenIssuedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.CreatedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedAtMs))
 		i--
@@ -3377,6 +3397,7 @@ func (m *Update) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndReason)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CreatedAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.MinTokenIssuedAt)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.LostCancellations)
 	n += len(m.unknownFields)
 	return n
@@ -4601,6 +4622,15 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CreatedAtMs = 0
 			m.CreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTokenIssuedAt", wireType)
+			}
+			m.MinTokenIssuedAt = 0
+			m.MinTokenIssuedAt, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -56,6 +56,7 @@ func (s *Session) buildUpdateWithoutTransfers(baseVersion uint64) *wire.Update {
 	for _, participant := range []*Participant{s.Field, s.Expert} {
 		if participant.GetVersion() > baseVersion {
 			update.Peers, update.CreatedAtMs = append(update.Peers, participant.Peer), s.CreatedAtMs
+			update.MinTokenIssuedAt = s.MinTokenIssuedAt
 		}
 	}
 	return update
