@@ -1,4 +1,4 @@
-# A third node cannot start while two are down (open after a power loss)
+# A third node cannot reboot while two are down (open)
 
 **Found by** an independent model tester.
 
@@ -6,11 +6,11 @@
 
 **Cause.** A starting replica needs three of the other four as witnesses, because its own disk may be an older copy.
 
-**Fix.** After a power loss or a crash of the machine, none is possible while a rolled-back disk must be harmless.
+**Fix.** After a reboot of the machine, none is possible while a rolled-back disk must be harmless.
 Let A and B be down, C restart, and D and E run. In one execution C's
 disk is current. In another, A, B and C committed a write that D and E missed, and C's disk was then replaced by the copy from the first
 execution. C, D and E have the same state and get the same messages in both, so they must act alike, and starting loses a commit in the
-second. A marker of a clean stop on the disk alone does not help, since it is copied with the disk. It would take a counter outside the disk, or commits on
+second. A marker of a clean stop does not help, since it is copied with the disk. It would take a counter outside the disk, or commits on
 four replicas, which would stop the shard whenever two nodes are down.
 
 The operator knows whether the disk is current, and says so with `--assume-disk-intact`.
@@ -39,22 +39,18 @@ now exempts one that resumes its generation.
 stored one. Resuming with the new one would be unsafe, since a second process with that ID may have completed a lower generation meanwhile. A current disk now keeps its generation through the
 whole protocol; `TestProcessResumesAfterAnInterruptedFence` shows it.
 
-## A planned reboot (fixed)
+## A planned reboot (tried and reverted)
 
 An independent review by a model noted that the argument above does not cover a graceful stop, since the memory of the running peers is outside the disk too.
 
-**Fix.** A stopping node ends its replicas, gets a random token from each running voter, and stores the tokens as its last write. An issuer's replica keeps its token in memory,
-binds it to the first process that presents it, and drops it at the fence of any other. A start whose tokens are all confirmed takes that bare majority as its quorum, and otherwise follows
-the restart protocol, with a new generation and a copy. Issuers and the stopped node are a majority, so every other quorum includes an issuer, unless the configuration has changed; then the tokens do not count.
+**Attempt,** in commit dabbbcf6. A stopping node got a random token from each running voter, and stored those as its last write. An issuer kept its token in memory for one
+start, and a start whose tokens were all confirmed needed only that bare majority. It passed 600 seeds of random faults, and worked on five production nodes.
 
-Simpler designs lose commits:
+It is safe only if every other way to start reaches an issuer. An independent model tester showed the price within the hour. In both cases C stops with the tokens of D and E, and then starts beside A and B alone:
 
-- Any two confirmations. The first start could use nodes 1 and 2, and a copy of its disk nodes 4 and 5.
-- A token that the stopping node draws and sends. A delayed copy of that message would make it valid again after a later start.
-- Leaving the restart of a process as it was. It could resume with the two nodes that are no issuers, and leave the tokens valid. It now needs the answer of one issuer.
+- A restart of the process had to wait for D or E. So after SIGTERM to all five nodes in order, the first three no longer started.
+- A forced start did not wait. After it, one rollback of C to its disk of the stop was accepted by D and E, and lost 40 confirmed sessions.
 
-**Cost.** A graceful stop takes a round trip and a sync longer, or up to 0.5 s if a voter has just fallen silent, and at most 2 s on a stalled disk. The tokens fail if an issuer restarts during the reboot. After a graceful stop, a process does not
-resume with only nodes that were unreachable at that stop.
-
-**Tests.** `TestThirdNodeRebootsWhileTwoAreDown`, `TestRegionRebootsWhileANodeOfAnotherIsDown`, `TestCopyOfAGracefullyStoppedDiskStartsOnlyOnce`,
-`TestStoppedProcessDoesNotResumeAfterItsCopyHasStarted` and `TestRandomGracefulStopsLoseNoCommit`, which passed 600 seeds.
+**No fix keeps both promises.** Let C stop gracefully while A and B are unreachable. In one execution it reboots and returns to D and E. In another it first starts beside A and B, by either of those ways,
+and commits while D and E hear nothing; its disk is then rolled back to the stop. C, D and E have the same state in both, whatever the stop left in them. So a planned reboot can start only if
+those two ways wait for D or E, which stops the shard in another case as plain, and takes the bare majority from `--assume-disk-intact`. We kept the rule that has an override.

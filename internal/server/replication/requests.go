@@ -11,9 +11,6 @@ import (
 // pollInterval separates the repetitions of a membership change or a drain.
 const pollInterval = 25 * time.Millisecond
 
-// stopTimeout bounds the wait for a stalled disk in StopReplicas.
-const stopTimeout = 2 * time.Second
-
 // Propose is [core.Core.Propose]. It never blocks, and done runs on the node goroutine.
 func (n *Node) Propose(shard ShardID, command []byte, done func(result any, err error)) error {
 	if len(command) > core.MaxCommandBytes {
@@ -104,13 +101,6 @@ func (n *Node) changeMembership(ctx context.Context, newChange func() *core.Memb
 // leadership from then on.
 func (n *Node) Drain(ctx context.Context) error {
 	return n.pollUntilDone(ctx, func() (bool, error) { return n.core.Drain(), nil })
-}
-
-// StopReplicas ends the node's part in every shard for good, and stores the proof of a graceful stop; see [core.Core.Stop].
-func (n *Node) StopReplicas() error {
-	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
-	defer cancel()
-	return n.pollUntilDone(ctx, func() (bool, error) { return n.core.Stop(), nil })
 }
 
 // pollUntilDone repeats step on the node goroutine until it completes or fails.

@@ -289,9 +289,6 @@ func (n *Node) Shutdown(ctx context.Context) error {
 	n.config.ClientListener.Close()
 	n.callGateway(n.gateway.Shutdown)
 	n.sockets.WaitUntilEmpty(ctx)
-	if err := n.replication.StopReplicas(); err != nil {
-		n.config.Logger.Warn("the graceful stop is not stored, so the next start counts as one after a crash", "error", err)
-	}
 	return errors.Join(err, n.Close())
 }
 

@@ -95,9 +95,7 @@ type Core struct {
 	impairment     impairment
 	clock          clockMonitor
 	isDraining     bool
-	// stopDeadline is the running time until which Stop waits for tokens, or 0 before its first call.
-	stopDeadline time.Duration
-	counters     Counters
+	counters       Counters
 	// failure is the first unrecoverable error.
 	failure error
 }

@@ -18,7 +18,7 @@ func (g *group) fenceReceived(from uint64, fence *schema.Fence) {
 	}
 	g.updateLog()
 	reply := g.describeLog()
-	reply.Round, reply.ConfirmsStopToken = fence.Round, g.replica != nil && g.replica.redeemStopToken(from, fence)
+	reply.Round = fence.Round
 	c.writer.runWhenDurable(g.log, func() { g.sendMessage(from, &schema.GroupMessage{FenceReply: reply}) })
 }
 

@@ -33,8 +33,6 @@ type group struct {
 	forcedStartTerm uint64
 	// discardedLineage is a committed lineage of which that start found no log, or 0.
 	discardedLineage uint64
-	// stopReplies holds the answer of each voter to a graceful stop. It is nil unless answers are awaited.
-	stopReplies map[uint64]*schema.StopToken
 
 	// leader is the node that last claimed to lead, in leaderTerm, or zero.
 	leader, leaderTerm uint64
@@ -66,8 +64,6 @@ func (g *group) tick(isHeartbeat bool) {
 	}
 	g.stopIfOfLostLineage()
 	switch {
-	case g.core.isStopping():
-		g.advanceStop()
 	case g.replica != nil:
 		g.replica.tick(isHeartbeat)
 	case !g.needsReplica():
@@ -90,14 +86,8 @@ func (g *group) needsReplica() bool {
 }
 
 func (g *group) receive(from uint64, message *schema.GroupMessage) {
-	if g.core.isStopping() {
-		g.receiveWhileStopping(from, message)
-		return
-	}
 	g.learnGenerations(message.Generations)
 	switch {
-	case message.StoppingNonce != 0:
-		g.stopRequestReceived(from, message)
 	case message.Fence != nil:
 		g.fenceReceived(from, message.Fence)
 	case message.CopyRequest != nil:

@@ -28,8 +28,6 @@ type replica struct {
 	responseTerms map[uint64]uint64
 	// followerForcedStartTerm is the highest forced_start_term that came with a vote or an acknowledgement.
 	followerForcedStartTerm uint64
-	// issuedTokens holds the valid token of each node that has stopped gracefully.
-	issuedTokens map[uint64]*issuedToken
 
 	// replicas is the configuration at the last applied entry.
 	appliedIndex, appliedTerm uint64
@@ -46,7 +44,7 @@ var silentLogger = &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)}
 func newReplica(g *group) (*replica, error) {
 	c := g.core
 	r := &replica{group: g, machine: &topologyMachine{core: c}, startOffset: g.log.GetOffset(), hasInput: true}
-	r.responseTerms, r.issuedTokens = map[uint64]uint64{}, map[uint64]*issuedToken{}
+	r.responseTerms = map[uint64]uint64{}
 	if g.isShard() {
 		r.machine = c.config.NewStateMachine(ShardID(g.index))
 	}

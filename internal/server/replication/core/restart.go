@@ -90,10 +90,8 @@ func (r *restart) listUnanswered() []uint64 {
 func (r *restart) sendFences() {
 	g, c := r.group, r.group.core
 	terms := [...]uint64{phasePoll: 0, phaseAlign: r.maxTerm, phaseFence: r.maxTerm + 1}
+	fence := &schema.Fence{Round: r.round, Term: terms[r.phase], CommittedReplicas: g.committedReplicas}
 	for _, id := range r.listRecipients() {
-		fence := &schema.Fence{
-			Round: r.round, Term: terms[r.phase], CommittedReplicas: g.committedReplicas, StopToken: g.findStopToken(id),
-		}
 		g.sendMessage(id, &schema.GroupMessage{Fence: fence})
 	}
 	r.retryTime = c.now + retryInterval
@@ -189,8 +187,7 @@ func (r *restart) hasQuorum(replicas *schema.ReplicaSet) bool {
 	if replicas.Precedes(g.committedReplicas) {
 		return false
 	}
-	return r.intersectsMajorities(replicas.Voters) && r.intersectsMajorities(replicas.PreviousVoters) ||
-		r.hasConfirmedStop(replicas)
+	return r.intersectsMajorities(replicas.Voters) && r.intersectsMajorities(replicas.PreviousVoters)
 }
 
 // intersectsMajorities reports whether every majority of voters contains a log
@@ -305,7 +302,6 @@ func (r *restart) startReplica() {
 }
 
 func (g *group) createReplica() {
-	g.log.SetStopTokens(nil)
 	replica, err := newReplica(g)
 	g.restart, g.replica, g.isDiverged = nil, replica, false
 	g.core.recordFailure(err)

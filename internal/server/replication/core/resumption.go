@@ -24,7 +24,7 @@ func (g *group) mayKeepGeneration() bool {
 
 func (r *restart) mayResume() bool {
 	g, c := r.group, r.group.core
-	if c.now-r.startTime < resumptionDelay || !g.mayKeepGeneration() || !r.hasRevokedStopTokens() {
+	if c.now-r.startTime < resumptionDelay || !g.mayKeepGeneration() {
 		return false
 	}
 	voters := g.findLogReplicas().GetVoters()

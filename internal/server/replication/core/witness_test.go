@@ -12,7 +12,6 @@ import (
 	"github.com/galewright/galewright/internal/server/replication/core"
 )
 
-// After a power loss, no node can prove that its disk is current.
 func TestRegionRestartsWhileANodeOfAnotherIsDown(t *testing.T) {
 	knownissue.ExpectFailure(t, "four running nodes of five commit nothing")
 	f := newRegionFixture(t, 1, 5, 1)

@@ -29,7 +29,6 @@ type Log struct {
 	term, vote, commit uint64
 	generations        *schema.Generations
 	startedGeneration  uint64
-	stopTokens         []*schema.StopToken
 	// snapshot is nil while the log is empty.
 	snapshot *schema.Snapshot
 	// entries follow base without gaps. base is at or before the snapshot.
@@ -64,7 +63,7 @@ func (l *Log) loadRecord(kind byte, value []byte) error {
 			return errors.New("the commit index exceeds the last index")
 		}
 		l.term, l.vote, l.commit = state.Term, state.Vote, max(l.commit, state.Commit)
-		l.generations, l.startedGeneration, l.stopTokens = state.Generations, state.StartedGeneration, state.StopTokens
+		l.generations, l.startedGeneration = state.Generations, state.StartedGeneration
 	default:
 		return errors.New("unknown record kind")
 	}
@@ -139,17 +138,6 @@ func (l *Log) GetStartedGeneration() uint64 { return l.startedGeneration }
 func (l *Log) SetStartedGeneration(generation uint64) {
 	l.startedGeneration = generation
 	l.writeHardState()
-}
-
-// GetStopTokens returns the stored tokens, which must not be modified.
-func (l *Log) GetStopTokens() []*schema.StopToken { return l.stopTokens }
-
-// SetStopTokens stores tokens.
-func (l *Log) SetStopTokens(tokens []*schema.StopToken) {
-	if len(tokens)+len(l.stopTokens) > 0 {
-		l.stopTokens = tokens
-		l.writeHardState()
-	}
 }
 
 // Append raises the commit index and replaces the log from the index of
@@ -231,7 +219,6 @@ func (l *Log) GetTombstone() *schema.ReplicaSet { return l.tombstone }
 func (l *Log) writeHardState() {
 	state := &schema.HardState{
 		Term: l.term, Vote: l.vote, Commit: l.commit, Generations: l.generations, StartedGeneration: l.startedGeneration,
-		StopTokens: l.stopTokens,
 	}
 	l.write(hardStateKind, 0, schema.Encode(state))
 }

@@ -206,7 +206,7 @@ func (x *Identity) GetCreatedAtMs() int64 {
 	return 0
 }
 
-// GroupMessage is addressed to one Raft group and has at most one other field set, besides generations, lineage and forced_start_term.
+// GroupMessage is addressed to one Raft group and has at most one other field set, besides those from generations onward.
 type GroupMessage struct {
 	unknownFields []byte
 	Group         uint32 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -222,9 +222,6 @@ type GroupMessage struct {
 	Lineage uint64 `protobuf:"varint,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// With raft, the term of the sender's forced start while that exceeds lineage, or 0.
 	ForcedStartTerm uint64 `protobuf:"varint,9,opt,name=forced_start_term,json=forcedStartTerm,proto3" json:"forcedStartTerm,omitempty"`
-	// The nonce of a process that has stopped its replica for good, and asks for a StopToken.
-	StoppingNonce uint64     `protobuf:"fixed64,10,opt,name=stopping_nonce,json=stoppingNonce,proto3" json:"stoppingNonce,omitempty"`
-	StopToken     *StopToken `protobuf:"bytes,11,opt,name=stop_token,json=stopToken,proto3" json:"stopToken,omitempty"`
 }
 
 func (x *GroupMessage) Reset() {
@@ -292,57 +289,6 @@ func (x *GroupMessage) GetLineage() uint64 {
 func (x *GroupMessage) GetForcedStartTerm() uint64 {
 	if x != nil {
 		return x.ForcedStartTerm
-	}
-	return 0
-}
-
-func (x *GroupMessage) GetStoppingNonce() uint64 {
-	if x != nil {
-		return x.StoppingNonce
-	}
-	return 0
-}
-
-func (x *GroupMessage) GetStopToken() *StopToken {
-	if x != nil {
-		return x.StopToken
-	}
-	return nil
-}
-
-// StopToken proves a graceful stop for as long as its issuer's replica runs and hears of no other start.
-type StopToken struct {
-	unknownFields []byte
-	Issuer        uint64 `protobuf:"varint,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	// Random, or 0 if the issuer refuses.
-	Value uint64 `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
-	// The GroupMessage.stopping_nonce that it answers.
-	StoppingNonce uint64 `protobuf:"fixed64,3,opt,name=stopping_nonce,json=stoppingNonce,proto3" json:"stoppingNonce,omitempty"`
-}
-
-func (x *StopToken) Reset() {
-	*x = StopToken{}
-}
-
-func (*StopToken) ProtoMessage() {}
-
-func (x *StopToken) GetIssuer() uint64 {
-	if x != nil {
-		return x.Issuer
-	}
-	return 0
-}
-
-func (x *StopToken) GetValue() uint64 {
-	if x != nil {
-		return x.Value
-	}
-	return 0
-}
-
-func (x *StopToken) GetStoppingNonce() uint64 {
-	if x != nil {
-		return x.StoppingNonce
 	}
 	return 0
 }
@@ -487,8 +433,6 @@ type Fence struct {
 	Round             *Round      `protobuf:"bytes,1,opt,name=round,proto3" json:"round,omitempty"`
 	Term              uint64      `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	CommittedReplicas *ReplicaSet `protobuf:"bytes,3,opt,name=committed_replicas,json=committedReplicas,proto3" json:"committedReplicas,omitempty"`
-	// StopToken.value of the recipient's token on the sender's disk, or 0.
-	StopToken uint64 `protobuf:"fixed64,4,opt,name=stop_token,json=stopToken,proto3" json:"stopToken,omitempty"`
 }
 
 func (x *Fence) Reset() {
@@ -518,13 +462,6 @@ func (x *Fence) GetCommittedReplicas() *ReplicaSet {
 	return nil
 }
 
-func (x *Fence) GetStopToken() uint64 {
-	if x != nil {
-		return x.StopToken
-	}
-	return 0
-}
-
 // FenceReply answers a Fence. A node without a log omits last and log_replicas.
 type FenceReply struct {
 	unknownFields     []byte
@@ -538,10 +475,8 @@ type FenceReply struct {
 	BootstrapDigest    []byte `protobuf:"bytes,7,opt,name=bootstrap_digest,json=bootstrapDigest,proto3" json:"bootstrapDigest,omitempty"`
 	BootstrapPermitted bool   `protobuf:"varint,8,opt,name=bootstrap_permitted,json=bootstrapPermitted,proto3" json:"bootstrapPermitted,omitempty"`
 	// True if the replica has completed its own restart protocol.
-	IsStarted bool `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"isStarted,omitempty"`
-	// True if Fence.stop_token is valid, and no other process has sent a fence since it was issued.
-	ConfirmsStopToken bool   `protobuf:"varint,10,opt,name=confirms_stop_token,json=confirmsStopToken,proto3" json:"confirmsStopToken,omitempty"`
-	Region            string `protobuf:"bytes,15,opt,name=region,proto3" json:"region,omitempty"`
+	IsStarted bool   `protobuf:"varint,9,opt,name=is_started,json=isStarted,proto3" json:"isStarted,omitempty"`
+	Region    string `protobuf:"bytes,15,opt,name=region,proto3" json:"region,omitempty"`
 }
 
 func (x *FenceReply) Reset() {
@@ -609,13 +544,6 @@ func (x *FenceReply) GetBootstrapPermitted() bool {
 func (x *FenceReply) GetIsStarted() bool {
 	if x != nil {
 		return x.IsStarted
-	}
-	return false
-}
-
-func (x *FenceReply) GetConfirmsStopToken() bool {
-	if x != nil {
-		return x.ConfirmsStopToken
 	}
 	return false
 }
@@ -758,8 +686,6 @@ type HardState struct {
 	Generations   *Generations `protobuf:"bytes,4,opt,name=generations,proto3" json:"generations,omitempty"`
 	// That of the local replica which last completed the restart protocol, or 0.
 	StartedGeneration uint64 `protobuf:"fixed64,5,opt,name=started_generation,json=startedGeneration,proto3" json:"startedGeneration,omitempty"`
-	// Those of a graceful stop, until the next replica starts.
-	StopTokens []*StopToken `protobuf:"bytes,6,rep,name=stop_tokens,json=stopTokens,proto3" json:"stopTokens,omitempty"`
 }
 
 func (x *HardState) Reset() {
@@ -801,13 +727,6 @@ func (x *HardState) GetStartedGeneration() uint64 {
 		return x.StartedGeneration
 	}
 	return 0
-}
-
-func (x *HardState) GetStopTokens() []*StopToken {
-	if x != nil {
-		return x.StopTokens
-	}
-	return nil
 }
 
 // Snapshot replaces a log up to and including position.
@@ -1312,14 +1231,12 @@ func (m *GroupMessage) CloneVT() *GroupMessage {
 	r.Group = m.Group
 	r.Lineage = m.Lineage
 	r.ForcedStartTerm = m.ForcedStartTerm
-	r.StoppingNonce = m.StoppingNonce
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
 	r.Fence = protobuf_go_lite.CloneVTValue(m.Fence)
 	r.FenceReply = protobuf_go_lite.CloneVTValue(m.FenceReply)
 	r.CopyRequest = protobuf_go_lite.CloneVTValue(m.CopyRequest)
 	r.LogCopy = protobuf_go_lite.CloneVTValue(m.LogCopy)
 	r.Generations = protobuf_go_lite.CloneVTValue(m.Generations)
-	r.StopToken = protobuf_go_lite.CloneVTValue(m.StopToken)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1327,24 +1244,6 @@ func (m *GroupMessage) CloneVT() *GroupMessage {
 }
 
 func (m *GroupMessage) CloneMessageVT() protobuf_go_lite.CloneMessage {
-	return m.CloneVT()
-}
-
-func (m *StopToken) CloneVT() *StopToken {
-	if m == nil {
-		return (*StopToken)(nil)
-	}
-	r := new(StopToken)
-	r.Issuer = m.Issuer
-	r.Value = m.Value
-	r.StoppingNonce = m.StoppingNonce
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = slices.Clone(m.unknownFields)
-	}
-	return r
-}
-
-func (m *StopToken) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1425,7 +1324,6 @@ func (m *Fence) CloneVT() *Fence {
 	}
 	r := new(Fence)
 	r.Term = m.Term
-	r.StopToken = m.StopToken
 	r.Round = protobuf_go_lite.CloneVTValue(m.Round)
 	r.CommittedReplicas = protobuf_go_lite.CloneVTValue(m.CommittedReplicas)
 	if len(m.unknownFields) > 0 {
@@ -1447,7 +1345,6 @@ func (m *FenceReply) CloneVT() *FenceReply {
 	r.Term = m.Term
 	r.BootstrapPermitted = m.BootstrapPermitted
 	r.IsStarted = m.IsStarted
-	r.ConfirmsStopToken = m.ConfirmsStopToken
 	r.Region = m.Region
 	r.Round = protobuf_go_lite.CloneVTValue(m.Round)
 	r.Last = protobuf_go_lite.CloneVTValue(m.Last)
@@ -1530,7 +1427,6 @@ func (m *HardState) CloneVT() *HardState {
 	r.Commit = m.Commit
 	r.StartedGeneration = m.StartedGeneration
 	r.Generations = protobuf_go_lite.CloneVTValue(m.Generations)
-	r.StopTokens = protobuf_go_lite.CloneVTSlice(m.StopTokens)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1851,42 +1747,11 @@ func (this *GroupMessage) EqualVT(that *GroupMessage) bool {
 	if this.ForcedStartTerm != that.ForcedStartTerm {
 		return false
 	}
-	if this.StoppingNonce != that.StoppingNonce {
-		return false
-	}
-	if !protobuf_go_lite.IsEqualVT(this.StopToken, that.StopToken) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *GroupMessage) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*GroupMessage)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *StopToken) EqualVT(that *StopToken) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Issuer != that.Issuer {
-		return false
-	}
-	if this.Value != that.Value {
-		return false
-	}
-	if this.StoppingNonce != that.StoppingNonce {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *StopToken) EqualMessageVT(thatMsg any) bool {
-	that, ok := thatMsg.(*StopToken)
 	if !ok {
 		return false
 	}
@@ -2004,9 +1869,6 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	if !protobuf_go_lite.IsEqualVT(this.CommittedReplicas, that.CommittedReplicas) {
 		return false
 	}
-	if this.StopToken != that.StopToken {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2048,9 +1910,6 @@ func (this *FenceReply) EqualVT(that *FenceReply) bool {
 		return false
 	}
 	if this.IsStarted != that.IsStarted {
-		return false
-	}
-	if this.ConfirmsStopToken != that.ConfirmsStopToken {
 		return false
 	}
 	if this.Region != that.Region {
@@ -2166,9 +2025,6 @@ func (this *HardState) EqualVT(that *HardState) bool {
 		return false
 	}
 	if this.StartedGeneration != that.StartedGeneration {
-		return false
-	}
-	if !protobuf_go_lite.EqualVTSliceImplicit(this.StopTokens, that.StopTokens, func() *StopToken { return &StopToken{} }) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2710,21 +2566,6 @@ func (m *GroupMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.StopToken != nil {
-		size, err := m.StopToken.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5a
-	}
-	if m.StoppingNonce != 0 {
-		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.StoppingNonce))
-		i--
-		dAtA[i] = 0x51
-	}
 	if m.ForcedStartTerm != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ForcedStartTerm))
 		i--
@@ -2792,53 +2633,6 @@ func (m *GroupMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Group != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Group))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *StopToken) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *StopToken) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *StopToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if m.StoppingNonce != 0 {
-		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.StoppingNonce))
-		i--
-		dAtA[i] = 0x19
-	}
-	if m.Value != 0 {
-		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Value))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.Issuer != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Issuer))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3065,11 +2859,6 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.StopToken != 0 {
-		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.StopToken))
-		i--
-		dAtA[i] = 0x21
-	}
 	if m.CommittedReplicas != nil {
 		size, err := m.CommittedReplicas.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3131,11 +2920,6 @@ func (m *FenceReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
 		i--
 		dAtA[i] = 0x7a
-	}
-	if m.ConfirmsStopToken {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ConfirmsStopToken)
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.IsStarted {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsStarted)
@@ -3406,18 +3190,6 @@ func (m *HardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if len(m.StopTokens) > 0 {
-		for iNdEx := len(m.StopTokens) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.StopTokens[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x32
-		}
 	}
 	if m.StartedGeneration != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.StartedGeneration))
@@ -4058,24 +3830,6 @@ func (m *GroupMessage) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Lineage)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ForcedStartTerm)
-	n += protobuf_go_lite.SizeFixed64NonZero(1, m.StoppingNonce)
-	if m.StopToken != nil {
-		l = m.StopToken.SizeVT()
-		n += protobuf_go_lite.SizeMessage(1, l)
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *StopToken) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Issuer)
-	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Value)
-	n += protobuf_go_lite.SizeFixed64NonZero(1, m.StoppingNonce)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4149,7 +3903,6 @@ func (m *Fence) SizeVT() (n int) {
 		l = m.CommittedReplicas.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeFixed64NonZero(1, m.StopToken)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4181,7 +3934,6 @@ func (m *FenceReply) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.BootstrapDigest)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.BootstrapPermitted)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsStarted)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.ConfirmsStopToken)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	n += len(m.unknownFields)
 	return n
@@ -4254,10 +4006,6 @@ func (m *HardState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.StartedGeneration)
-	for _, e := range m.StopTokens {
-		l = e.SizeVT()
-		n += protobuf_go_lite.SizeMessage(1, l)
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4907,105 +4655,6 @@ func (m *GroupMessage) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 10:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoppingNonce", wireType)
-			}
-			m.StoppingNonce = 0
-			var _v64 uint64
-			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.StoppingNonce = uint64(_v64)
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StopToken", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			if m.StopToken == nil {
-				m.StopToken = &StopToken{}
-			}
-			if err := m.StopToken.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protobuf_go_lite.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *StopToken) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	var err error
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-		if err != nil {
-			return err
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: StopToken: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StopToken: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Issuer", wireType)
-			}
-			m.Issuer = 0
-			m.Issuer, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Value", wireType)
-			}
-			m.Value = 0
-			var _v64 uint64
-			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.Value = uint64(_v64)
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoppingNonce", wireType)
-			}
-			m.StoppingNonce = 0
-			var _v64 uint64
-			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.StoppingNonce = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5471,17 +5120,6 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StopToken", wireType)
-			}
-			m.StopToken = 0
-			var _v64 uint64
-			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.StopToken = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5632,16 +5270,6 @@ func (m *FenceReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsStarted = bool(v)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsStopToken", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.ConfirmsStopToken = bool(v)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
@@ -5992,19 +5620,6 @@ func (m *HardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.StartedGeneration = uint64(_v64)
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StopTokens", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.StopTokens = append(m.StopTokens, &StopToken{})
-			if err := m.StopTokens[len(m.StopTokens)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
