@@ -77,3 +77,15 @@ node 5. Starting loses the commits of node 5 in the second, and no surviving dis
 
 **Tests.** `TestForcedStartDoesNotWaitForARemovedMember` shows the bug. `TestEmptyNodeWithARemovedIDCompletesAForcedStart` shows that the documented remedy works.
 The empty node's member list must include itself, and node 6 is not ready until it is added again.
+
+## Lost disks as witnesses
+
+An independent model tester replaced nodes 3 to 5 under their IDs. Later the lost hosts booted beside nodes 1 and 2, which had the lineage but lagged. Over 80 confirmed sessions were lost.
+
+**Cause.** The lost disks counted toward the restart quorum, so all five continued from the lagging log.
+
+**Fix.** A log without the committed lineage counts as an empty one.
+
+**Cost.** Nodes that were down during a forced start need three replicas with its lineage to start.
+
+**Tests.** `TestLostDisksAreNoWitnessesForLaggingReplicas` and `TestNodesThatMissedAForcedStartCatchUp`.

@@ -148,6 +148,46 @@ func TestQuorumOfALostHistoryOverwritesNoLaterCommit(t *testing.T) {
 	}
 }
 
+// Nodes 3 to 5 are replaced under their IDs, and commit while nodes 1 and 2 are down. Their lost disks then boot first.
+func TestLostDisksAreNoWitnessesForLaggingReplicas(t *testing.T) {
+	f, isForced := newWallClockFixture(t, 1)
+	lagging, replaced := f.Nodes[:2], f.Nodes[2:]
+	swapDisks := func(disks [][]raftlog.Record) (removed [][]raftlog.Record) {
+		crashNodes(f.Nodes)
+		for index, node := range replaced {
+			removed, node.Records = append(removed, node.Records), disks[index]
+		}
+		return removed
+	}
+	lostDisks := swapDisks(make([][]raftlog.Record, len(replaced)))
+	*isForced = true
+	startNodes(f.Nodes)
+	f.requireEqualReplicas()
+	*isForced = false
+	crashNodes(lagging)
+	f.commitRepeatedly(1)
+
+	currentDisks := swapDisks(lostDisks)
+	startNodes(f.Nodes)
+	require.False(t, f.commitWithin(0, blockedTime))
+	swapDisks(currentDisks)
+	startNodes(f.Nodes)
+	f.requireEqualReplicas()
+}
+
+// Nodes 4 and 5 were only down during the forced start, and return after a power loss of the others.
+func TestNodesThatMissedAForcedStartCatchUp(t *testing.T) {
+	f, isForced := newWallClockFixture(t, 1)
+	crashNodes(f.Nodes)
+	*isForced = true
+	startNodes(f.Nodes[:3])
+	f.commitRepeatedly(1)
+	crashNodes(f.Nodes)
+	*isForced = false
+	startNodes(f.Nodes)
+	f.requireEqualReplicas()
+}
+
 // Node 3 is forced while two nodes are down, and stops at any point of that start. The other four continue without it.
 func TestInterruptedForcedStartOverwritesNoLaterCommit(t *testing.T) {
 	t.Parallel()

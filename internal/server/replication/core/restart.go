@@ -201,6 +201,9 @@ func (r *restart) intersectsMajorities(voters []uint64) bool {
 		if reply.GetLast() != nil || id == c.id && !r.group.log.IsEmpty() {
 			anyLogCount++
 		}
+		if !c.config.AssumeDiskIntact && !r.group.hasLineage(reply.GetLogReplicas()) {
+			continue // A forced start may have replaced this disk, and any number of others.
+		}
 		if reply.GetLast() != nil && !c.sharesFailure(reply, voters) {
 			logCount++
 		}
