@@ -7,14 +7,10 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
-
-// discoveryLifetime is how long all sessions of a process share one reading of the system's tables.
-const discoveryLifetime = 200 * time.Millisecond
 
 var (
 	loopbackAddress = netip.MustParseAddr("127.0.0.1")
@@ -50,24 +46,6 @@ type systemState struct {
 	devices []device
 	uplinks []Uplink
 	readAt  time.Time
-}
-
-var systemCache = struct {
-	mutex   sync.Mutex
-	state   systemState
-	backups backupHistory
-}{backups: backupHistory{}}
-
-func getSystemState() systemState {
-	systemCache.mutex.Lock()
-	defer systemCache.mutex.Unlock()
-	if time.Since(systemCache.state.readAt) >= discoveryLifetime {
-		devices := listDevices()
-		uplinks := rankUplinks(devices, listDefaultSources())
-		systemCache.backups.retainCosts(uplinks)
-		systemCache.state = systemState{devices, uplinks, time.Now()}
-	}
-	return systemCache.state
 }
 
 // listDevices returns nothing where the system forbids the listing, as Android does.

@@ -33,7 +33,7 @@ func (h Host) ListUplinks() ([]Uplink, error) {
 	case len(h.Interfaces) > 0:
 		return convertToUplinks(h.Interfaces), nil
 	default:
-		return getSystemState().uplinks, nil
+		return systemCache.getState().uplinks, nil
 	}
 }
 
@@ -68,7 +68,7 @@ func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr, uplinkName 
 // Among several devices with the address local, it prefers the one called name.
 func findBoundDevice(local netip.Addr, name string) (selected net.Interface, found bool) {
 	if local.IsGlobalUnicast() {
-		for _, device := range getSystemState().devices {
+		for _, device := range systemCache.getStatePromptly().devices {
 			if device.hasAddress(local) && device.hasDefaultRoute() && (!found || device.Name == name) {
 				selected, found = device.Interface, true
 			}

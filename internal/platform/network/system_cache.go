@@ -1,0 +1,90 @@
+package network
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// discoveryLifetime is how long all sessions of a process share one reading of the system's tables.
+	discoveryLifetime = 200 * time.Millisecond
+	// slowReadingTimeout is the duration of a reading after which new sockets use the previous one. Linux holds
+	// a reading back while any network device of the machine changes, and a peer sends nothing while it opens a socket.
+	slowReadingTimeout = 50 * time.Millisecond
+)
+
+var systemCache = &stateCache{readState: newSystemReader()}
+
+// newSystemReader returns a function whose calls must not overlap.
+func newSystemReader() func() systemState {
+	backups := backupHistory{}
+	return func() systemState {
+		devices := listDevices()
+		uplinks := rankUplinks(devices, listDefaultSources())
+		backups.retainCosts(uplinks)
+		return systemState{devices, uplinks, time.Now()}
+	}
+}
+
+// stateCache calls readState on a goroutine of its own, one call at a time.
+type stateCache struct {
+	readState func() systemState
+
+	mutex sync.Mutex // protects the fields below
+	state systemState
+	// pending is nil unless a reading is in progress.
+	pending *pendingReading
+}
+
+type pendingReading struct {
+	startedAt time.Time
+	// done closes once state is set.
+	done  chan struct{}
+	state systemState
+}
+
+// refreshIfOutdated returns the latest state, and the reading that will replace it or nil.
+func (c *stateCache) refreshIfOutdated() (systemState, *pendingReading) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pending == nil && time.Since(c.state.readAt) >= discoveryLifetime {
+		reading := &pendingReading{startedAt: time.Now(), done: make(chan struct{})}
+		c.pending = reading
+		go func() {
+			reading.state = c.readState()
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.state, c.pending = reading.state, nil
+			close(reading.done)
+		}()
+	}
+	return c.state, c.pending
+}
+
+// getState returns a state that is at most discoveryLifetime old.
+func (c *stateCache) getState() systemState {
+	state, reading := c.refreshIfOutdated()
+	if reading == nil {
+		return state
+	}
+	<-reading.done
+	return reading.state
+}
+
+// getStatePromptly is getState, but returns the previous state, if there is one, once a reading has taken slowReadingTimeout.
+func (c *stateCache) getStatePromptly() systemState {
+	state, reading := c.refreshIfOutdated()
+	if reading == nil {
+		return state
+	}
+	var timeout <-chan time.Time
+	if !state.readAt.IsZero() {
+		timeout = time.After(slowReadingTimeout - time.Since(reading.startedAt))
+	}
+	select {
+	case <-reading.done:
+		return reading.state
+	case <-timeout:
+		return state
+	}
+}
