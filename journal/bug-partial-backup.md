@@ -25,3 +25,5 @@ An independent model tester let an application server create a session in each s
 **Cost.** An operator who abandons the earlier sessions must move their backup away. Files of earlier releases have no incarnation, and keep only the first rule.
 
 **Test.** `TestBackupOfAUsedNewClusterReplacesNoEarlierOne`.
+
+The comparison also skipped the shards that the new cluster lacks; `TestBackupWithFewerShardsReplacesNoEarlierOne` shows that.

@@ -4,11 +4,13 @@ import (
 	"archive/zip"
 	"bytes"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/server/admin"
 	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/registry"
 )
 
 func TestBackupOfAClusterThatAwaitsItsRestoreReplacesNoEarlierOne(t *testing.T) {
@@ -30,6 +32,18 @@ func TestBackupOfAUsedNewClusterReplacesNoEarlierOne(t *testing.T) {
 	backup := openArchive(t, source.takeBackup())
 	require.ErrorContains(t, api.CheckBackupReplacement(backup, openArchive(t, target.takeBackup())), "is of another cluster")
 	require.NoError(t, api.CheckBackupReplacement(backup, openArchive(t, source.takeBackup())))
+}
+
+func TestBackupWithFewerShardsReplacesNoEarlierOne(t *testing.T) {
+	used := registry.New()
+	command, err := (&registry.Command{SessionId: "turbine", Create: true, FormatVersion: 4}).MarshalVT()
+	require.NoError(t, err)
+	used.Apply(command)
+	snapshot, err := used.Snapshot()
+	require.NoError(t, err)
+	earlier := fstest.MapFS{"manifest.json": {Data: []byte(`{"shard_count": 2}`)}, "shard-0": {}, "shard-1": {Data: snapshot}}
+	later := fstest.MapFS{"manifest.json": {Data: []byte(`{"shard_count": 1}`)}, "shard-0": {}}
+	require.ErrorContains(t, api.CheckBackupReplacement(earlier, later), "shard 1 has never held a session")
 }
 
 func openArchive(t *testing.T, backup []byte) *zip.Reader {

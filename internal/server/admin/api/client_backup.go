@@ -56,7 +56,7 @@ func CheckBackupReplacement(earlier, later fs.FS) error {
 	manifest, err := verifyBackup(later)
 	earlierManifest, _ := verifyBackup(earlier) // The readable shards of a damaged file are still protected.
 	isOtherCluster := earlierManifest.Incarnation != "" && manifest.Incarnation != "" && earlierManifest.Incarnation != manifest.Incarnation
-	for shard := range manifest.ShardCount {
+	for shard := range max(manifest.ShardCount, earlierManifest.ShardCount) {
 		state, cause := loadShard(later, shard), ""
 		if _, isRestored := state.GetRestoreProgress(); !hasHeldSessions(state) {
 			cause = "has never held a session in this cluster, unlike in the existing backup"
