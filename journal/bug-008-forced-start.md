@@ -59,6 +59,7 @@ leadership claims of a lower one, and answers with its own. A log without the co
 
 **Limits.** The lost nodes cannot learn of the forced start while they reach none of its nodes, so they confirm writes until then. One of the two histories must go, and it is
 theirs, with an error in the log. `TestQuorumOfALostHistoryConfirmsNoWrite` is expected to fail. If the forced nodes stop within the few round trips before the topology has its lineage, the lost member list wins, but the shards keep the forced data.
+An independent model tester showed that lost nodes whose IDs were replaced are never told, even without a partition: the mesh sends to one address for each ID, which is the replacement's.
 A cluster below format 4 has no lineage.
 
 **Cost.** One entry and one snapshot in each group for each forced replica, at most. Afterwards 7 bytes in each Raft message and configuration. Putting back copies of all of a shard's disks from before a
