@@ -16,3 +16,6 @@ capture.
 **Cost.** None.
 
 **Tests.** `TestCaptureTimeExcludesTheDelayOfDecoding`.
+
+The tester's script loops over four pictures, which is a frozen camera since [the fix of bug 36](bug-036-stale-camera-buffers.md). A copy that loops over 64 shows 20 leaked
+pictures at bfc521f, and none now.
