@@ -56,11 +56,23 @@ Cells are mean seconds frozen of 75 on eight seeds, at 620 ms, with a file in ea
 | The same, but 5 ms of noise always count. Five of six real calls froze for 1 to 2 s | 1.0 | 0.3 | 0.4 | 0.3 |
 | The same, but that part vanishes below 400 kbit/s (kept) | 0.3 | 0 | 0 | 0 |
 
-**Cost.** If a site shapes only UDP, to between 100 and 200 kbit/s, the call stays on UDP with a small picture and slow files. A policer is still left.
+**A regression.** An independent model tester then shaped only UDP, to between 80 and 190 kbit/s. Calls that had moved to TCP now stayed on UDP. So a field peer on a route of under 290 ms
+makes one trial again. Cells are mean seconds frozen of 75 on a link that really has 160 kbit/s, at 60 ms.
+
+| Variant | An upload | A file in each direction |
+|---|---|---|
+| One trial | 0.3 | 18.7 |
+| It fails at the stream's first queue | 0 | 12.1 |
+| And the expert, whose streams only add routes to the field peer's link, makes none (kept) | 0 | 0 |
+
+**Cost.** Behind such a shaper, a satellite call and the expert's own files stay on UDP, with a small picture and slow files. A policer is still left.
 No family of 40 held-out corpus cases is worse.
 
-**Left.** Below 100 kbit/s the trial remains, since a shaper there leaves little of a call. On a link that is really that slow, it freezes the picture for 23 s of 75 at 80 kbit/s, against none without streams.
+**Left.** At 128 kbit/s and 600 ms, the first overflow can still start a trial. In three runs of nine real calls, most never froze, and the worst of each run for 2, 11 and 22 s of 60.
+One run of the old code had a median of 3.4 s, and 10.5 s at worst.
+
+Below 100 kbit/s the trial remains, since a shaper there leaves little of a call. On a link that is really that slow, it freezes the picture for 23 s of 75 at 80 kbit/s, against none without streams.
 A floor of 48 kbit/s, and three rules that end a trial at the stream's first delay or low rate, left 16 to 19 s. So the trial is not the only cause there.
 
-**Tests.** `TestRelayedCallOnASteadyNarrowLinkDoesNotStall` and `TestStreamsAreRequestedOnlyIfTheLinkDoesNotExplainTheRate` in `internal/peer/engine/dataplane`.
+**Tests.** `TestRelayedCallOnASteadyNarrowLinkDoesNotStall`, `TestCallOnAShortRouteLeavesAShaperOfUDP` and `TestStreamsAreRequestedOnlyIfTheLinkDoesNotExplainTheRate` in `internal/peer/engine/dataplane`.
 `TestRelayedCallBelow100KbpsDoesNotStall` is expected to fail.

@@ -81,9 +81,11 @@ func (e *tcpEnd) writeDatagram(size int, deliver func()) {
 // fallbackModel adds the routes that the transport opens over TCP and TLS on the relay paths of a session with one uplink.
 // Each pair of the two peers' protocols is a route. The expert's link is ample, so only the field peer's streams are modelled.
 type fallbackModel struct {
-	session     *session
-	isRequested map[wire.Role]bool
-	protocols   map[wire.Role][]transport.Protocol
+	session *session
+	// streamUplink carries the streams. It differs from that of the session if only UDP is shaped.
+	streamUplink *uplink
+	isRequested  map[wire.Role]bool
+	protocols    map[wire.Role][]transport.Protocol
 	// connections holds the field peer's streams, and routeEnds that of each open fallback route, which is nil for UDP.
 	connections map[streamKey]map[wire.Role]*tcpEnd
 	routeEnds   map[dataplane.RouteKey]map[wire.Role]*tcpEnd
@@ -98,7 +100,7 @@ var fallbackProtocols = []transport.Protocol{transport.UDP, transport.TCP, trans
 
 func newFallbackModel(session *session) *fallbackModel {
 	return &fallbackModel{
-		session: session, isRequested: map[wire.Role]bool{},
+		session: session, streamUplink: session.uplinks[0], isRequested: map[wire.Role]bool{},
 		protocols:   map[wire.Role][]transport.Protocol{wire.Role_FIELD: fallbackProtocols[:1], wire.Role_EXPERT: fallbackProtocols[:1]},
 		connections: map[streamKey]map[wire.Role]*tcpEnd{},
 		routeEnds:   map[dataplane.RouteKey]map[wire.Role]*tcpEnd{},
@@ -115,7 +117,7 @@ func (m *fallbackModel) requestStreams(role wire.Role) {
 	for _, path := range s.paths {
 		for _, protocol := range fallbackProtocols[1:] {
 			if role == wire.Role_FIELD && path.Kind == wire.PathKind_RELAY {
-				m.connections[streamKey{path.Id, protocol}] = s.connectTCP(s.uplinks[0])
+				m.connections[streamKey{path.Id, protocol}] = s.connectTCP(m.streamUplink)
 			}
 		}
 	}

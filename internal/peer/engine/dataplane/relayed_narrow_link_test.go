@@ -59,6 +59,7 @@ func TestRelayedCallOnASteadyNarrowLinkDoesNotStall(t *testing.T) {
 		{128 * kbps, 620 * ms, 0, false},
 		{256 * kbps, 620 * ms, 2, false},
 		{160 * kbps, 60 * ms, 2, false},
+		{128 * kbps, 60 * ms, 1, false},
 	} {
 		t.Run(fmt.Sprint(call), func(t *testing.T) {
 			t.Parallel()
@@ -93,5 +94,15 @@ func TestStreamsAreRequestedOnlyIfTheLinkDoesNotExplainTheRate(t *testing.T) {
 			s.RunUntil(20*time.Second, func() bool { return started.fallbacks.isRequested[wire.Role_FIELD] })
 			require.Equal(t, test.expected, started.fallbacks.isRequested[wire.Role_FIELD])
 		})
+	}
+}
+
+func TestCallOnAShortRouteLeavesAShaperOfUDP(t *testing.T) {
+	for _, rate := range []wire.Bitrate{80 * kbps, 96 * kbps, 150 * kbps} {
+		s := newSimulation(t, 1)
+		started := relayedCall{rate: rate, roundTrip: 60 * ms, senderCount: 1}.startSession(s)
+		started.fallbacks.streamUplink = s.newUplink(buildLink(10*mbps, 60*ms, 0))
+		s.RunFor(50 * time.Second)
+		require.Greater(t, started.expert.savedSize, 4_000_000, "bytes saved beside a shaper of %d bit/s", rate)
 	}
 }

@@ -35,7 +35,11 @@ type streamTrial struct {
 	// The newest trial lasts for duration, until endsAt. It has failed if the stream was throttled too.
 	duration, endsAt time.Duration
 	hasFailed        bool
-	isRequestDue     bool
+	// isAtExpert is true if a slow link is probably the other peer's, which these streams would cross too.
+	isAtExpert bool
+	// mayBeSlowLink is true if the link's rate explained that of UDP when the newest trial started.
+	mayBeSlowLink bool
+	isRequestDue  bool
 	// hasStream is true while a stream answers, and prefersStream if a trial is in progress too.
 	hasStream, prefersStream bool
 	// incomingLoss counts the other peer's packets.
@@ -82,7 +86,10 @@ func (r *Route) isThrottled() bool {
 	isGranted := r.path.MaxRate == 0 || r.path.MaxRate > 2*throttledRate
 	// Speech alone lowers the rate only on a link that the handshakes of streams would fill for seconds.
 	needsRate := r.bulkUntil > r.sentAt
-	isRateLow := r.Estimator.GetRate()*(1-lossRatio) < throttledRate && !r.isLimitedByLink()
+	// A shaper of UDP looks like a slow link. Only a short route can afford a trial to tell them apart, and needs only one.
+	roundTrip, _ := r.GetDelays()
+	isExplained := r.isLimitedByLink() && (roundTrip > narrowDelay || r.uplink.trial.hasFailed || r.uplink.trial.isAtExpert)
+	isRateLow := r.Estimator.GetRate()*(1-lossRatio) < throttledRate && !isExplained
 	return !r.isIdle && (lossRatio > maxInheritedLoss || isGranted && needsRate && isRateLow)
 }
 
@@ -137,11 +144,17 @@ func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 		} else if now >= trial.endsAt {
 			trial.duration = min(max(2*trial.duration, minTrialDuration), maxTrialDuration)
 			trial.endsAt, trial.hasFailed = now+trial.duration, false
+			trial.mayBeSlowLink = leader.isLimitedByLink()
 		}
 		trial.isRequestDue = !trial.hasFailed || leader.mtu.isBlocked
 	}
 	if trial.prefersStream && leader != nil && t.best != nil && t.best.GetCost() > leader.GetCost() {
 		// The stream has lost the ranking, so throttlingCost would only keep the payload on a costlier uplink.
+		trial.hasFailed = true
+	}
+	if trial.prefersStream && trial.mayBeSlowLink && leader != nil && leader.IsStream() && !leader.isIdle &&
+		leader.delay >= overdueTimeout && leader.Estimator.GetRate() < throttledRate {
+		// The stream has filled the same link.
 		trial.hasFailed = true
 	}
 	if !trial.prefersStream && leader != nil && leader.hasRecovered() {

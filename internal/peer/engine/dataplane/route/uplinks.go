@@ -67,7 +67,7 @@ func (t *Table) findUplink(name string) *uplink {
 func (t *Table) acquireUplink(name string, cost wire.UplinkCost) *uplink {
 	acquired := t.findUplink(name)
 	if acquired == nil {
-		acquired = &uplink{name: name}
+		acquired = &uplink{name: name, trial: streamTrial{isAtExpert: t.config.Role == wire.Role_EXPERT}}
 		t.uplinks = append(t.uplinks, acquired)
 	}
 	hasSameIndex := func(other *uplink) bool { return other.routeCount > 0 && other.index == acquired.index }
