@@ -44,16 +44,26 @@ rejected the argument that nothing could be done while nodes are reachable.
 
 **Fix.** Gateways pass the second device's choices to every socket of the session, and the other peer passes them on in heartbeats. Nobody needs to know which device is the newer:
 the first applies a choice that is younger than its own start and its user's last action, as an ordinary action that it shows, stores and announces. It clears only what it has set that way.
-It does not commit those choices while the second device repeats them, because its commit would count as later than that device's resume.
+It does not commit those choices while the second device repeats them.
 
 **Failed attempt.** The first version took up to 20 s with two of three nodes down, because a shed peer in a call dials only every 8 s and had no socket meanwhile.
 Faster dials would have multiplied the remaining node's handshakes. The shed socket now stays open until the peer has another.
 
-**Cost.** Two messages a second to each node for each such device, and a second socket for one round trip. Without a leader, a token of an ended session with the same ID cannot be told from a current one, so it
-can mute and pause the call. A first device of the earlier release ignores the choices.
+**Cost.** Two messages a second to each node for each such device, and a second socket for one round trip. A first device of the earlier release ignores the choices.
 
 **Tests.** Those of `other_device_test.go` in `internal/harness/simulation` and in `test/acceptance`.
 The history's checker now allows a mute and a pause that a user has not chosen once that user has left, because a leave reaches the first device as both.
+
+**Bugs of that fix.** An independent model tester found the first two. The third had been accepted as a cost.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| The second device was muted again after an unmute that it had made without signaling | The first committed its copy of the mute with the time of the commit. Holding the commit back only covered 15 s | The stored copy has the time of its original, and so has the intent | `TestCopiedChoiceDoesNotOverrideALaterOneOnItsDevice` |
+| With an unmute on a second device and a later mute on a third, the first alternated between them | It remembered one other device, so each repetition looked new | It keeps the newest choice of up to 8 instances, and applies the newest of all once | `TestNewestChoiceOfSeveralDevicesBindsTheFirst` |
+| A token of an ended session with the same ID could mute and pause the call | Without a leader, no node knows which tokens are revoked | Peers learn that limit when they register, and nodes name the token's issue time | `TestTokenOfAnEarlierSessionChangesNoChoiceWithoutAMajority` |
+
+These add three fields to the protocol and the store. A copy's time is late by its delay from the node to the first device. An unmute within that delay of the mute,
+which then reaches no node until the first device has committed, still yields to the copy.
 
 **Open.** A second device shares no store with the first, and has neither the keys nor the addresses of the call's paths. If it reaches no node, or no node reaches either peer, no message leads from it to
 the first device or to the other peer. The first device's inputs then equal those of a call in which no second device exists, and that call must keep its picture.

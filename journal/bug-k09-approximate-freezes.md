@@ -61,6 +61,11 @@ It waits until the expert changes stores, the call ends or it restarts, because 
 
 **Tests.** `TestUnreportedFreezesOutliveBothPrograms`, `TestUnreportedFreezesOutliveANewDeviceThatGetsNoPicture`, `TestUnreportedFreezesOutliveAnExpertThatNeverReturns`.
 
+An independent model tester found that a described freeze was lost if it ended under 3 s before the session, or at the leave itself. The field peer gave the expert those 3 s
+to report it, but its instance ended first; after a leave it had also told the leader to drop its estimate. It now reports every described freeze at the receipt of its leave and at
+the session's end, and leaves the estimate in place if the description came too late to be dated. `TestFreezeJustBeforeALeaveIsRecordedWithoutTheExpertsSignaling` shows both.
+The cost: if that report overtakes the one of an expert with signaling, the record is `estimated` and has no routes.
+
 ## Clocks
 
 The store, the leader's estimate and the earlier records were all dated by wall clocks, and are compared with each other. Nodes correct only differences above 10 s, and no step that they share.

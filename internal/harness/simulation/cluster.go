@@ -138,7 +138,7 @@ func (s *server) startProcess(options *core.Options) {
 	binary.LittleEndian.PutUint64(seed[:], sim.Random.Uint64())
 	sharedClock := nodewire.NewSharedClock(s)
 	shardLeader, err := leader.New(leader.Config{
-		Policy: leader.Policy{Admission: sim.config.admission}, ShardCount: shardCount,
+		Policy: leader.Policy{Admission: sim.config.admission, Retention: sim.config.retention}, ShardCount: shardCount,
 		Log: s, Network: s, Clock: s, SharedClock: sharedClock, Relays: relayPool{sim, s}, Random: rand.NewChaCha8(seed),
 	})
 	checkError(err)

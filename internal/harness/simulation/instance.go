@@ -40,6 +40,8 @@ type instance struct {
 	sockets map[channel.SocketID]*socket
 	// isSignalingBlocked drops what the nodes send to this instance, but not to another on the same uplinks.
 	isSignalingBlocked bool
+	// isUploadBlocked drops what this instance sends to the nodes.
+	isUploadBlocked bool
 	// receivedVersion is that of the newest update from the registry.
 	receivedVersion uint64
 	paths           map[wire.PathID]transport.Path

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/galewright/galewright/internal/harness/replicationsim"
+	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -114,4 +115,67 @@ func TestPartitionedNodesPassChoicesAsTheDevicesMoveBetweenThem(t *testing.T) {
 		sim.RunFor(5 * time.Second)
 		s.checkFirstDevice(t, first, true)
 	})
+}
+
+func TestCopiedChoiceDoesNotOverrideALaterOneOnItsDevice(t *testing.T) {
+	for _, hasOwnChoice := range []bool{false, true} {
+		runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, restoreMajority func()) {
+			sim, second := s.simulator, user.getNewestInstance()
+			if hasOwnChoice {
+				first.applyAction(choiceKey{setting: wire.Setting_MUTE}, false)
+				sim.RunFor(time.Second)
+			}
+			user.setMutedAndPaused(true)
+			s.checkFirstDevice(t, first, true)
+			second.isUploadBlocked = true
+			user.setMutedAndPaused(false)
+			sim.runFault(40*time.Second, restoreMajority)
+			sim.RunFor(40 * time.Second)
+			assert.True(t, sim.cluster.readSession(s.id).GetPeer(wire.Role_FIELD).Intent.GetMuted(), "the copy is committed")
+			second.isUploadBlocked = false
+			sim.RunFor(20 * time.Second)
+			s.checkMutedAndPaused(t, false)
+		})
+	}
+}
+
+func TestNewestChoiceOfSeveralDevicesBindsTheFirst(t *testing.T) {
+	for _, value := range []bool{true, false} {
+		runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, _ func()) {
+			user.setMutedAndPaused(value)
+			user.setMutedAndPaused(!value)
+			user.disks = append(user.disks, memoryfs.New(s.simulator.Random))
+			user.startInstance()
+			s.simulator.RunFor(3 * time.Second)
+			user.setMutedAndPaused(value)
+			s.checkFirstDevice(t, first, value)
+			expected := first.settings.Local
+			s.simulator.RunFor(10 * time.Second)
+			assert.Same(t, expected, first.settings.Local, "a repeated choice has changed the settings")
+		})
+	}
+}
+
+func TestTokenOfAnEarlierSessionChangesNoChoiceWithoutAMajority(t *testing.T) {
+	sim, chosen := newSimulator(1, nil), newSessionConfig(40*time.Millisecond, 5*time.Millisecond)
+	sim.startCluster(config{nodeCount: 3, relayCount: 1, retention: time.Minute})
+	startSession := func() *session {
+		s := sim.addSession("s1", chosen, sim.newUplinks(chosen.fieldUplinks), sim.newUplinks(chosen.expertUplinks))
+		s.startPeers()
+		sim.RunFor(joinDuration)
+		return s
+	}
+	startSession().field.leaveCall()
+	sim.RunFor(4 * time.Minute)
+	s := startSession()
+	first := s.field.getNewestInstance()
+	sim.stopMajority(0)
+	sim.RunFor(3 * time.Second)
+	for _, tokenAge := range []time.Duration{sim.Now(), 0} {
+		s.field.tokenAge, s.field.disks = tokenAge, append(s.field.disks, memoryfs.New(sim.Random))
+		s.field.startInstance()
+		sim.RunFor(3 * time.Second)
+		s.field.setMutedAndPaused(true)
+		s.checkFirstDevice(t, first, tokenAge == 0)
+	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -93,5 +94,31 @@ func TestAbsenceThatLastsUntilTheEndIsRecorded(t *testing.T) {
 			require.Len(t, s.listFreezeRecords(), 1)
 			require.Empty(t, compareGaps(gaps, sim.convertFreezes(absences), nil))
 		})
+	}
+}
+
+func TestFreezeJustBeforeALeaveIsRecordedWithoutTheExpertsSignaling(t *testing.T) {
+	for _, hasEnded := range []bool{true, false} {
+		for _, signalingDelay := range []time.Duration{0, 200 * time.Millisecond, 600 * time.Millisecond, 1200 * time.Millisecond} {
+			t.Run(fmt.Sprintf("ended=%t,delay=%v", hasEnded, signalingDelay), func(t *testing.T) {
+				runSession(t, func(sim *simulator, s *session) {
+					sim.RunFor(joinDuration)
+					defer s.expert.impairLinks(bothDirections, signalingBlackout)()
+					sim.RunFor(5 * time.Second)
+					restoreCamera := failMedia(sim, s.field)
+					defer restoreCamera()
+					if sim.RunFor(10 * time.Second); hasEnded {
+						restoreCamera()
+						sim.RunFor(1500 * time.Millisecond)
+					}
+					sim.Schedule(signalingDelay, s.field.impairLinks(bothDirections, signalingBlackout))
+					s.field.leaveCall()
+					gaps := s.listPictureGaps(sim.Now())
+					sim.RunFor(15 * time.Second)
+					require.Len(t, s.listFreezeRecords(), 1)
+					require.Empty(t, compareGaps(gaps, sim.convertFreezes(s.listFreezeRecords()), nil))
+				})
+			})
+		}
 	}
 }

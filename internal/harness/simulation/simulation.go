@@ -48,6 +48,9 @@ func Run(seed uint64, timeline io.Writer) Result {
 
 // config holds the choices that are fixed for one run.
 type config struct {
+	// retention is leader.Policy.Retention.
+	retention time.Duration
+
 	nodeCount, relayCount int
 	admission             admission.Config
 	snapshotBytes         int

@@ -128,6 +128,9 @@ func (i *instance) CloseSocket(id channel.SocketID) {
 }
 
 func (i *instance) SendMessage(id channel.SocketID, message *wire.ClientMessage) {
+	if i.isUploadBlocked {
+		return
+	}
 	s := i.sockets[id]
 	encoded, err := message.MarshalVT()
 	checkError(err)

@@ -89,6 +89,9 @@ func (e *Engine) handlePictureAge(heartbeat *wire.Heartbeat) {
 		if unreported == nil || !e.expertPicture.isLate {
 			e.freezes.HandleDescription(e.now, shownAt, unreported)
 		}
+		if e.lifecycle == confirming {
+			e.freezes.RelayDescribed(e.now)
+		}
 	}
 }
 
@@ -105,10 +108,17 @@ func (e *Engine) handleExpertInstance(instance *wire.Instance) {
 func (e *Engine) trackLeave() {
 	switch isRegistered := e.authority.GetGeneration() != 0; {
 	case e.config.Role == wire.Role_FIELD && e.lifecycle == leaving:
-		e.freezes.RelayOverdue(e.now)
 		isConfirmed := e.authority.IsAdmitted() && !e.intents.AwaitsReceipt()
+		if isConfirmed {
+			// The paths close, so no heartbeat will show that the expert has reported them.
+			e.freezes.RelayDescribed(e.now)
+		} else {
+			e.freezes.RelayOverdue(e.now)
+		}
 		isMoving := e.expertPicture.generation != 0 && e.now-e.expertPicture.shownAt < wire.MinFreezeDuration+e.getRoundTrip()/2
-		e.hasLeftWithoutFreeze = e.hasLeftWithoutFreeze || isConfirmed || isMoving
+		// A late description is not relayed, so the leader must keep its estimate.
+		needsEstimate := e.expertPicture.isLate && e.expertPicture.unreported.GetUnfinished()
+		e.hasLeftWithoutFreeze = e.hasLeftWithoutFreeze || (isConfirmed || isMoving) && !needsEstimate
 	case e.config.Role == wire.Role_EXPERT && e.lifecycle == running && isRegistered:
 		e.freezes.SetPeerLeft(e.now, e.intents.GetRemote().GetLeft())
 	}
@@ -187,7 +197,7 @@ func (e *Engine) submitFreezes() {
 func (e *Engine) finishFreezes() {
 	switch {
 	case e.config.Role != wire.Role_EXPERT:
-		e.freezes.RelayOverdue(e.now)
+		e.freezes.RelayDescribed(e.now)
 	case e.authority.GetGeneration() == 0:
 		e.freezes.FinishUnregistered(e.now)
 	default:

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -13,15 +15,21 @@ const (
 	// choiceForwardingTime is how long heartbeats repeat the choices of the other user's second device.
 	choiceForwardingTime = 5 * time.Second
 	// choiceHoldTime is how long after their newest repetition such choices stay uncommitted. The second device
-	// registers within it. A commit by the first would count as later than the second's resume or unmute.
+	// registers within it, and commits them itself.
 	choiceHoldTime = 15 * time.Second
 	// maxDeviceChoicesSize holds a mute, a pause and a leave.
 	maxDeviceChoicesSize = 72
+	// maxOtherChoiceCount limits the instances whose choice of one setting is kept. The oldest choice is dropped.
+	maxOtherChoiceCount = 8
 )
 
 // otherDeviceState is what an instance knows of the unregistered devices of both users.
 type otherDeviceState struct {
 	mute, pause settingState
+	// localActionAt is the time of the user's newest action of any kind on this instance, or 0.
+	localActionAt time.Duration
+	// minTokenIssuedAt is wire.Update.MinTokenIssuedAt.
+	minTokenIssuedAt int64
 	// heldUntil is 0 unless another device's choices are the only ones since the last intent.
 	heldUntil time.Duration
 	// forwarded belongs to the other user, and arrived at forwardedAt. It may be nil.
@@ -32,11 +40,39 @@ type otherDeviceState struct {
 type settingState struct {
 	// chosenAt is the time of the user's newest action on this device.
 	chosenAt time.Duration
-	// instanceID and chosenAtMs name the newest action on another device.
+	// others holds the newest choice of each other instance, oldest first. handled is the last that was the newest of all.
+	others  []otherChoice
+	handled choiceID
+	// isSetByOther is true if only actions on other devices have set the setting.
+	isSetByOther bool
+}
+
+// choiceID names an action on another device. chosenAtMs is on that device's clock.
+type choiceID struct {
 	instanceID uint64
 	chosenAtMs int64
-	// isSetByOther is true if only that device's action has set the setting.
-	isSetByOther bool
+}
+
+type otherChoice struct {
+	choiceID
+	value bool
+	// chosenAt is on this instance's clock. It is late by the least delay of the choice's repetitions.
+	chosenAt time.Duration
+}
+
+// addOtherChoice records choice, and returns the newest choice of all other instances.
+func (s *settingState) addOtherChoice(choice otherChoice) otherChoice {
+	switch index := slices.IndexFunc(s.others, func(known otherChoice) bool { return known.instanceID == choice.instanceID }); {
+	case index < 0:
+		s.others = append(s.others, choice)
+	case choice.chosenAtMs > s.others[index].chosenAtMs:
+		s.others[index] = choice
+	case choice.choiceID == s.others[index].choiceID:
+		s.others[index].chosenAt = min(s.others[index].chosenAt, choice.chosenAt)
+	}
+	slices.SortStableFunc(s.others, func(a, b otherChoice) int { return cmp.Compare(a.chosenAt, b.chosenAt) })
+	s.others = s.others[max(len(s.others)-maxOtherChoiceCount, 0):]
+	return s.others[len(s.others)-1]
 }
 
 // findSetting returns nil unless setting is a mute or a pause of video.
@@ -56,7 +92,7 @@ func (s *otherDeviceState) recordLocalAction(now time.Duration, action *wire.Act
 	if state := s.findSetting(action.Setting); state != nil {
 		state.chosenAt, state.isSetByOther = now, false
 	}
-	s.heldUntil = 0
+	s.heldUntil, s.localActionAt = 0, now
 }
 
 // buildDeviceChoices returns wire.Report.DeviceChoices, or nil.
@@ -82,6 +118,15 @@ func (e *Engine) buildForwardedChoices(now time.Duration) *wire.DeviceChoices {
 	return choices
 }
 
+// handleNodeChoices takes choices, which may be nil, from a node. Without a leader, no node
+// can tell that their token belongs to an earlier session with this ID.
+func (e *Engine) handleNodeChoices(choices *wire.DeviceChoices) {
+	if choices != nil && choices.TokenIssuedAt >= e.otherDevice.minTokenIssuedAt {
+		choices.TokenIssuedAt = 0
+		e.handleDeviceChoices(choices)
+	}
+}
+
 // handleDeviceChoices takes choices, which may be nil, from a node or from the other peer.
 func (e *Engine) handleDeviceChoices(choices *wire.DeviceChoices) {
 	switch {
@@ -105,26 +150,43 @@ func (e *Engine) handleDeviceChoices(choices *wire.DeviceChoices) {
 	}
 }
 
-// applyOtherDeviceAction gives setting the value of action, one of choices, if that is the user's newest choice.
+// applyOtherDeviceAction records action, one of choices, and gives setting the value of the user's newest choice.
 // It never clears what the user has set on this device.
 func (e *Engine) applyOtherDeviceAction(choices *wire.DeviceChoices, action *wire.Action, setting wire.Setting) {
 	state := e.otherDevice.findSetting(setting)
-	ageMs := choices.SentAtMs - action.ChosenAtMs
-	if state == nil || ageMs > (e.now-e.startedAt).Milliseconds() ||
-		state.instanceID == choices.InstanceId && action.ChosenAtMs <= state.chosenAtMs {
+	ageMs := max(choices.SentAtMs-action.ChosenAtMs, 0)
+	if state == nil || ageMs > (e.now-e.startedAt).Milliseconds() {
 		return
 	}
-	state.instanceID, state.chosenAtMs = choices.InstanceId, action.ChosenAtMs
+	newest := state.addOtherChoice(otherChoice{
+		choiceID{choices.InstanceId, action.ChosenAtMs}, action.Value, e.now - time.Duration(ageMs)*time.Millisecond,
+	})
+	if newest.choiceID == state.handled {
+		return
+	}
+	state.handled = newest.choiceID
 	isSet := e.intents.GetLocal().Muted
 	if setting == wire.Setting_PAUSE_VIDEO {
 		isSet = e.intents.GetLocal().VideoPaused
 	}
-	isOlder := ageMs > (e.now - state.chosenAt).Milliseconds()
-	if isOlder || action.Value == isSet || !action.Value && !state.isSetByOther {
+	if newest.chosenAt < state.chosenAt || !state.isSetByOther && (isSet || !newest.value) {
 		return
 	}
-	if state.isSetByOther = action.Value; e.intents.GetUncommitted() == nil {
+	if state.isSetByOther = newest.value; e.intents.GetUncommitted() == nil {
 		e.otherDevice.heldUntil = e.now + choiceHoldTime
 	}
-	e.applyAction(&wire.Action{Setting: setting, Value: action.Value})
+	e.applyAction(&wire.Action{Setting: setting, Value: newest.value, OriginalAtMs: e.getClusterTimeMs(newest.chosenAt)})
+}
+
+// getIntentTimeMs returns wire.Intent.SubmittedAtMs. A copy is no new choice, so it
+// must not count as later than an unmute or resume that followed its original.
+func (e *Engine) getIntentTimeMs() int64 {
+	timeMs, hasOwnAction := e.intents.GetCopiedTimeMs()
+	if timeMs == 0 {
+		return e.getClusterTimeMs(e.now)
+	}
+	if hasOwnAction {
+		timeMs = max(timeMs, e.getClusterTimeMs(max(e.otherDevice.localActionAt, e.startedAt)))
+	}
+	return timeMs
 }

@@ -83,7 +83,7 @@ func (e *Engine) submitIntent() {
 	e.otherDevice.heldUntil = 0
 	if uncommitted := e.intents.GetUncommitted(); uncommitted != nil && e.channel.IsFree(e.now, slotIntent) {
 		submitted := uncommitted.CloneVT()
-		submitted.SubmittedAtMs = cmp.Or(e.freezes.ConvertToUnixMs(e.now), e.getDeviceTimeMs(e.now))
+		submitted.SubmittedAtMs = e.getIntentTimeMs()
 		submitted.StoreHash = e.getStoreHash(submitted.Generation)
 		e.submit(slotIntent, &wire.Request{Operation: &wire.Request_SetIntent{SetIntent: submitted}})
 	}
@@ -117,6 +117,11 @@ func (e *Engine) getStoreHash(generation uint64) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(e.config.Instance.StoreId))
 	return hash.Sum64()&^generationMask | generation&generationMask
+}
+
+// getClusterTimeMs returns the cluster's Unix time of instant, or the device's if no node has stated it.
+func (e *Engine) getClusterTimeMs(instant time.Duration) int64 {
+	return cmp.Or(e.freezes.ConvertToUnixMs(instant), e.getDeviceTimeMs(instant))
 }
 
 // getDeviceTimeMs returns the Unix time of instant on this device's wall clock.

@@ -56,7 +56,7 @@ func (e *Engine) AddNodeURLs(nodeURLs []string) { e.channel.AddNodeURLs(nodeURLs
 func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *wire.ServerMessage) {
 	e.now = now
 	// Without a registry, a socket that has been replaced may be the only one.
-	e.handleDeviceChoices(message.DeviceChoices)
+	e.handleNodeChoices(message.DeviceChoices)
 	if !e.channel.HandleMessage(now, id, message) {
 		return
 	}
@@ -107,6 +107,7 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 	if !e.checkSessionIdentity(update) {
 		return
 	}
+	e.otherDevice.minTokenIssuedAt = max(e.otherDevice.minTokenIssuedAt, update.MinTokenIssuedAt)
 	for _, peer := range update.Peers {
 		e.handlePeer(peer)
 	}

@@ -78,6 +78,19 @@ func (t *Tracker) ListUnmergedMediaActions() (actions []*wire.Action) {
 	return actions
 }
 
+// GetCopiedTimeMs returns the time of the committed intent or of the newest choice that a pending action copies from
+// another device, whichever is later. It is 0 without such an action. hasOwnAction is true if any other is pending.
+func (t *Tracker) GetCopiedTimeMs() (timeMs int64, hasOwnAction bool) {
+	for _, action := range t.pending {
+		if action.OriginalAtMs == 0 {
+			hasOwnAction = true
+		} else {
+			timeMs = max(timeMs, action.OriginalAtMs, t.committed.GetSubmittedAtMs())
+		}
+	}
+	return timeMs, hasOwnAction
+}
+
 // IsVideoPaused reports whether either user has paused video.
 func (t *Tracker) IsVideoPaused() bool { return t.local.VideoPaused || t.remote.GetVideoPaused() }
 

@@ -29,6 +29,7 @@ func (s *Socket) takeDeviceChoices(report *wire.Report) {
 	}
 	if report.DeviceChoices = nil; !s.isAttached && choices.SizeVT() <= maxDeviceChoicesSize {
 		choices.Role, choices.InstanceId = s.identity.Role, s.identity.Instance.GetId()
+		choices.TokenIssuedAt = s.identity.TokenIssuedAt
 		s.unregistered.choices, s.unregistered.reportedAt = choices, s.reportedAt
 	}
 }
