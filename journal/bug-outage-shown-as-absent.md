@@ -12,17 +12,15 @@ Any other refusal, or a lost hello, had the same effect.
 
 **Tests.** `TestReplacedSocketStaysOpenUntilANodeAcceptsAnother`. `TestSilentSocketIsReplacedAndRequestResent` required the closing at the open, and now requires it at the acceptance.
 
-## A middlebox's reset
+## A middlebox's reset (open)
 
 An independent model tester reset a running peer's socket and then blocked the peer, which was reported as absent.
 
 **Cause.** The node took every end of a connection soon after a message for the end of the program.
 
-**Fix.** A TCP reset no longer counts. A closing tab sends a close frame, and the kernel closes the socket of a killed process in the orderly way.
+**Failed attempt.** A TCP reset no longer counted, on the assumption that the kernel closes a killed process's socket in the orderly way. It resets one that has unread input.
+An independent model tester then saw an outage in place of `absent` in 12 of 12 kills after a hang of 2 s, and in 12 of 20 kills on starved cores. A killed expert's absence was recorded
+as a freeze. A force quit is more common than such a middlebox, so the change was undone. `TestResetConnectionMeansThatItsProgramHasEnded` holds that with real sockets.
 
-**Cost.** A process that ends with unread input also causes a reset. It then looks like an outage, which raises an alert rather than hiding one.
-
-**Test.** `TestOnlyAClosedConnectionMeansThatItsProgramHasEnded` uses real sockets. The simulation's test used one call for both kinds of end, and is now two tests.
-
-**Open.** A proxy that closes the node's side in the orderly way, and then blocks the peer, gives the node and the other peer exactly the input of a killed process: the end of the stream, and then silence on every route.
-Requiring a farewell message would instead report every killed program as an outage for 2 hours. `TestPeerBehindAProxyThatClosesItsSocketIsNotAbsent` is expected to fail.
+**Why it stays open.** A middlebox that resets or closes the node's side, and then blocks the peer, gives the node and the other peer exactly the input of a killed process: the end of the stream, and then silence on every route.
+Requiring a farewell message would instead report every killed program as an outage for 2 hours. `TestPeerBehindAResettingMiddleboxIsNotAbsent` is expected to fail.

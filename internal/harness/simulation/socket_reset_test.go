@@ -7,28 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
-	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestPeerBehindAResettingMiddleboxIsNotAbsent(t *testing.T) {
-	checkBlockedPeerIsNotAbsent(t, (*gateway.Socket).HandleReset)
-}
-
-func TestPeerBehindAProxyThatClosesItsSocketIsNotAbsent(t *testing.T) {
 	knownissue.ExpectFailure(t, "a running peer is reported as absent")
-	checkBlockedPeerIsNotAbsent(t, (*gateway.Socket).HandleClose)
-}
-
-// checkBlockedPeerIsNotAbsent ends the node's side of the field peer's socket by endSocket, and blocks that peer.
-func checkBlockedPeerIsNotAbsent(t *testing.T, endSocket func(*gateway.Socket)) {
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		defer s.field.impairLinks(bothDirections, blackout)()
 		sockets := s.field.getNewestInstance().sockets
 		require.Len(t, sockets, 1)
 		for _, reset := range sockets {
-			reset.server.Execute(func() { endSocket(reset.accepted) })
+			reset.server.Execute(reset.accepted.HandleClose)
 		}
 		sim.RunFor(20 * time.Second)
 		status := s.expert.getNewestInstance().status

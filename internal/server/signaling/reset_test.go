@@ -16,7 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func TestOnlyAClosedConnectionMeansThatItsProgramHasEnded(t *testing.T) {
+func TestResetConnectionMeansThatItsProgramHasEnded(t *testing.T) {
 	cluster := signalingtest.Start(t, 1)
 	connections := make(chan *net.TCPConn, 2)
 	transport := new(http.Transport)
@@ -48,6 +48,6 @@ func TestOnlyAClosedConnectionMeansThatItsProgramHasEnded(t *testing.T) {
 			isPeerClosed = isPeerClosed || message.GetIsPeerClosed()
 			return message.Reply.GetRequestId() == request.Id
 		})
-		require.Equal(t, !isReset, isPeerClosed, sessionID)
+		require.True(t, isPeerClosed, sessionID)
 	}
 }

@@ -75,13 +75,12 @@ func (n *Node) GetPeerSentByteCount() int64 { return n.sockets.GetSentByteCount(
 // socketHandler passes one socket's input to the gateway.
 type socketHandler struct {
 	node *Node
-	conn *wsloop.Conn
 	// socket belongs to node.gatewayCalls.
 	socket *gateway.Socket
 }
 
 func (n *Node) openSocket(conn *wsloop.Conn) wsloop.Handler {
-	h := &socketHandler{node: n, conn: conn}
+	h := &socketHandler{node: n}
 	h.postCall(func() {
 		h.socket = n.gateway.OpenSocket(conn)
 		h.socket.AddOpeningDelay(time.Since(conn.GetUpgradeTime()))
@@ -99,12 +98,6 @@ func (h *socketHandler) HandleMessage(payload []byte) {
 	h.postCall(func() { h.socket.HandleMessage(payload) })
 }
 
-func (h *socketHandler) HandleClose() {
-	if h.conn.WasReset() {
-		h.postCall(func() { h.socket.HandleReset() })
-	} else {
-		h.postCall(func() { h.socket.HandleClose() })
-	}
-}
+func (h *socketHandler) HandleClose() { h.postCall(func() { h.socket.HandleClose() }) }
 
 func (h *socketHandler) postCall(call func()) { h.node.gatewayCalls.post(h.node.socketSemaphore, call) }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"syscall"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -44,7 +43,6 @@ type Conn struct {
 	// writeTimer runs while transport has output that stream did not accept.
 	writeTimer               *time.Timer
 	hasSentClose, isReleased bool
-	wasReset                 bool
 }
 
 // outbox holds what other goroutines have requested since the last round.
@@ -63,9 +61,6 @@ func (c *Conn) Close() { c.updateOutbox(func() { c.outbox.isClosing = true }) }
 
 // Abort closes the socket without sending anything more.
 func (c *Conn) Abort() { c.updateOutbox(func() { c.outbox.isAborted = true }) }
-
-// WasReset reports whether a TCP reset ended the socket before the other end had closed it. Only [Handler.HandleClose] may call it.
-func (c *Conn) WasReset() bool { return c.wasReset }
 
 // markReady replaces the poller for a stream that has no descriptor.
 func (c *Conn) markReady() { c.updateOutbox(func() { c.outbox.isReady = true }) }
@@ -130,7 +125,7 @@ func (c *Conn) handleReadiness() {
 	hasOverflowed := len(c.transport.output) > max(backlogSize, maxBacklogSize)
 	c.flushFrames()
 	if hasOverflowed || !errors.Is(err, errNoInput) {
-		c.releaseAfterError(err)
+		c.release()
 	}
 }
 
@@ -191,13 +186,8 @@ func (c *Conn) flushFrames() {
 		c.transport.output = bytes.Clone(c.transport.output)
 	}
 	if err != nil {
-		c.releaseAfterError(err)
+		c.release()
 	}
-}
-
-func (c *Conn) releaseAfterError(err error) {
-	c.wasReset = errors.Is(err, syscall.ECONNRESET)
-	c.release()
 }
 
 func (c *Conn) writeOutput() error {

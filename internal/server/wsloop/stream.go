@@ -2,6 +2,7 @@ package wsloop
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"time"
 )
@@ -29,8 +30,6 @@ type portableStream struct {
 	conn          net.Conn
 	markReady     func()
 	input, output chan []byte
-	// readErr is set before the end of the stream is passed to input.
-	readErr error
 	// closed is closed once conn is.
 	closed chan struct{}
 }
@@ -59,7 +58,6 @@ func (s *portableStream) runReader() {
 			s.deliverInput(bytes.Clone(buffer[:length]))
 		}
 		if err != nil {
-			s.readErr = err
 			s.deliverInput(nil)
 			return
 		}
@@ -90,7 +88,7 @@ func (s *portableStream) read(buffer []byte) (int, error) {
 	select {
 	case data := <-s.input:
 		if data == nil {
-			return 0, s.readErr
+			return 0, io.EOF
 		}
 		return copy(buffer, data), nil
 	default:

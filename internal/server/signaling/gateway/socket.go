@@ -125,9 +125,6 @@ func (s *Socket) HandleClose() {
 	s.closeSocket(!s.isShed && s.gateway.config.Clock.Now().Sub(s.heardAt) < wire.HealthLease)
 }
 
-// HandleReset is [Socket.Close] after a TCP reset. Middleboxes send those, so it says nothing about the peer's program.
-func (s *Socket) HandleReset() { s.closeSocket(false) }
-
 // Close closes the socket and tells the shard leader. It may be called repeatedly.
 func (s *Socket) Close() { s.closeSocket(false) }
 
