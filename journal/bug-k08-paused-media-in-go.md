@@ -52,7 +52,7 @@ Faster dials would have multiplied the remaining node's handshakes. The shed soc
 **Cost.** Two messages a second to each node for each such device, and a second socket for one round trip. A first device of the earlier release ignores the choices.
 
 **Tests.** Those of `other_device_test.go` in `internal/harness/simulation` and in `test/acceptance`.
-The history's checker now allows a mute and a pause that a user has not chosen once that user has left, because a leave reaches the first device as both.
+The history's checker now allows a mute and a pause that a user has not chosen once that user has left and has used two devices, because a leave reaches the first device as both.
 
 **Bugs of that fix.** An independent model tester found the first two. The third had been accepted as a cost.
 

@@ -102,15 +102,15 @@ func (p *peer) findSurvivor(gap pictureGap) (survivor *instance) {
 }
 
 // hasWitness reports whether a program that survived record knew the time of the picture before it.
-func (s *session) hasWitness(record pictureGap) bool {
-	// A record that ends with the expert's departure is only the first part of its gap.
-	for _, gap := range s.listPictureGaps(0) {
-		if gap.measureOverlap(record) > 0 {
-			record.end = max(record.end, gap.end)
-		}
-	}
+func (s *session) hasWitness(record pictureGap, endedBy wire.FreezeEnd) bool {
 	if s.expert.findSurvivor(record) != nil {
 		return true
+	}
+	// A record that ends with the expert's departure is only the first part of its gap.
+	for _, gap := range s.listPictureGaps(0) {
+		if endedBy == wire.FreezeEnd_EXPERT_LEFT && gap.measureOverlap(record) > 0 {
+			record.end = max(record.end, gap.end)
+		}
 	}
 	// A device cannot tell a step of its wall clock from a sleep, which its monotonic clock does not count.
 	field := s.field.findSurvivor(record)
@@ -168,7 +168,7 @@ func (s *session) checkRandomFreezes(clockOffsets []time.Duration) (differences 
 				recorded[index] = shifted
 			}
 		}
-		if records[index].IsApproximate && s.hasWitness(recorded[index]) {
+		if records[index].IsApproximate && s.hasWitness(recorded[index], records[index].EndedBy) {
 			differences = append(differences, fmt.Sprintf("the record %v is approximate although it has a witness", recorded[index]))
 		} else if records[index].IsApproximate {
 			exempt = append(exempt, recorded[index])

@@ -91,6 +91,17 @@ func (c *checker) findSettingTimes(instance int, matches func(history.Settings) 
 	return flag.GetTimes().Intersect(c.Instances[instance].Running)
 }
 
+// countStores returns the number of stores that the hellos of role name.
+func (c *checker) countStores(role wire.Role) int {
+	storeIDs := map[string]bool{}
+	for _, message := range c.Signaling {
+		if hello := message.Sent.GetHello(); hello != nil && c.Roles[message.Instance] == role {
+			storeIDs[hello.Instance.GetStoreId()] = true
+		}
+	}
+	return len(storeIDs)
+}
+
 func (c *checker) checkSettings() {
 	for instance, role := range c.Roles {
 		for chosen, isOn := range map[choice]func(history.Settings) bool{
@@ -107,8 +118,10 @@ func (c *checker) checkSettings() {
 				ended := c.FindStatusTimes(instance, wire.Status_ENDED)
 				on, off = on.Subtract(ended), off.Subtract(ended)
 			}
-			// A leave on a second device mutes and pauses the first until the registry has it.
-			off = off.Subtract(c.FindChoiceTimes(chosen.user, scenario.Leave, "", 0))
+			if c.countStores(chosen.user) > 1 {
+				// A leave on a second device mutes and pauses the first until the registry has it.
+				off = off.Subtract(c.FindChoiceTimes(chosen.user, scenario.Leave, "", 0))
+			}
 			isOff := func(settings history.Settings) bool { return !isOn(settings) }
 			c.reportTimesf(instance, c.findSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user",
 				chosen.set, chosen.user)
