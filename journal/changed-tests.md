@@ -134,10 +134,12 @@ So the new model hides no regression, and its bound is as strict as the old one.
 | `TestCommandsSurviveCrashesThatBeginWithTheSender` | The sender crashes before the receiver | Passes. The byte bound applies to a third sender, because the second must resend what the receiver's crash lost from memory |
 | `TestDeadlinesHold` | 2 s and 15 s for a blocked decoder, and for a link that passes only 200 bytes | Passes. These two faults had only real-time deadlines |
 
-## Browser tests that were limited to one browser or mode
+## Restored and replaced browser tests
 
 | Test | Change | Reason |
 |---|---|---|
 | The reopening of each device, and of the camera during a pause | They run in Firefox again | Both failures were the fixture's. Firefox delivers no script-made `ended` event to a track's listeners, and the flag that skips its prompt leaves the permission at `prompt`, where the SDK rightly waits |
 | The replugged headset | Safari's mode applies again up to the unplugging, and throughout to the field peer | The rest was wrong in that mode: it runs Chromium's audio stack without `setSinkId`, its only remedy, and shows nothing about WebKit's |
 | The decoder's log in `differential.test.ts` and `media.test.ts` | A skip to a keyframe is allowed, and `decoder.test.ts` finds hangs | [Starvation gave the same message](flaky-tests.md#firefoxs-decoder-without-cpu) |
+| `go-peer-standby.test.ts` | The standby must again open within 3 s of the first relayed route | It took at most 0.65 s in 24 calls, three at a time on five cores |
+| `TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart` | The old sockets are blocked, and two waits are longer | [Chromium may keep a pair that works](flaky-tests.md#chromiums-echo-without-cpu) |

@@ -6,6 +6,8 @@ import { SERVER_ADDRESSES } from "../support/network.js";
 import { waitUntil } from "../support/process.js";
 import { connectSdkPage, waitForExpression } from "../support/sdk-page.js";
 
+/** A stream connection opens in about ten round trips. */
+const STREAM_SETUP_MS = 3000;
 /** More audio packets than can be in flight when the fault begins: 1 s. */
 const RECOVERED_PACKET_COUNT = 50;
 const RELAYS = `{ ${SERVER_ADDRESSES["relay.example.test"]}, ${SERVER_ADDRESSES["relay-2.example.test"]} }`;
@@ -13,16 +15,23 @@ const RELAYS = `{ ${SERVER_ADDRESSES["relay.example.test"]}, ${SERVER_ADDRESSES[
 const FIREWALL = `table ip fault { chain forward { type filter hook forward priority 0; policy drop;
   ip daddr ${RELAYS} meta l4proto tcp accept; ip saddr ${RELAYS} meta l4proto tcp accept; }; }`;
 
+function buildRouteQuery(condition: string): string {
+  return `session.getStatistics().then(({ routes }) => routes.some((route) => ${condition}))`;
+}
+
 async function checkStreamStandby(environment: Environment, role: Role, context: TestContext): Promise<void> {
   const page = await connectSdkPage(environment, role);
   await page.evaluate(`${bundlePageScript("clip")} publishDevices({ video: ${role === "field"}, audio: true })`);
   const clip = await page.evaluate(`encodeClip("vp8")`);
   const goPeer = startGoPeer(environment, role === "field" ? "expert" : "field", "vp8", clip);
-  await waitForExpression(page, `session.status.status === "healthy"`);
-  await waitForExpression(
-    page,
-    `session.getStatistics().then(({ routes }) => routes.some((route) => route.protocol !== "udp" && route.receivedBytes))`,
+  await waitForExpression(page, buildRouteQuery(`route.path === "relay"`));
+  await waitUntil(
+    "a route needs no UDP",
+    (): Promise<unknown> => page.evaluate(buildRouteQuery(`route.protocol !== "udp"`)),
+    STREAM_SETUP_MS,
   );
+  await waitForExpression(page, `session.status.status === "healthy"`);
+  await waitForExpression(page, buildRouteQuery(`route.protocol !== "udp" && route.receivedBytes`));
 
   await environment.network.runScript(role === "field" ? "carrier" : "office", `nft '${FIREWALL}'`);
   const [faultTime, expectedCount] = [Date.now(), goPeer.listEvents("audio").length + RECOVERED_PACKET_COUNT];
