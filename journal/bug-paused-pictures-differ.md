@@ -25,4 +25,7 @@ An independent model tester suspected that an expert who reloads during a pause 
 It now asks the technician's page for the JPEG that its predecessor sent, and shows that over the video until the resume. The camera's own picture is never sent, since the
 video is paused. A first attempt took `readyState` for proof of a picture, which sound alone also raises.
 
-**Cost.** One more message of at most 16 KiB for such a reload. If both pages close at once, no copy remains. The same test covers it.
+**Cost.** One more message of at most 16 KiB for such a reload. The same test covers it.
+
+**Left.** No copy exists if both pages close at once, or if the expert reloads during an outage in which the pause began, as an independent model tester showed.
+The technician then points at a picture that the expert lacks.
