@@ -33,6 +33,8 @@ create its own copy overwrites that. It holds the newest such session only.
 **Fix where nothing can be written.** If storage was full before the origin's first session, or in Firefox, only `localStorage` accepts a choice, and it has no sync. A new instance
 that cannot write its record, or whose newest state is only in `localStorage`, therefore starts muted and paused. It does not after a reload or a takeover from a running tab, because the
 browser has then not been restarted. A mark of a clean close alone would not show that, since a crash can lose its removal. The mark must be newer than the page's navigation.
+At first any tab with the session's lock counted as running. An independent model tester opened two tabs at once, and the second replaced the first before that had muted.
+A tab now takes another lock once it has stored its first choices.
 
 **Cost.** On such storage, the first start and each start in a new tab need a click on Unmute and on Resume video. That can undo the opposite choice, which exposes nobody.
 

@@ -3,7 +3,8 @@ import type { EngineConfig, PageApi, Setting } from "../engine-module.js";
 import { retryLoad, sleep, waitForWorker } from "../loading.js";
 import { createStorageWorker } from "../storage/crash-recovery.js";
 import {
-  hasClosedSincePageLoad,
+  announceStart,
+  isFallbackCurrent,
   loadFallbackState,
   recordClosure,
   saveFallbackState,
@@ -83,29 +84,31 @@ export class WorkerSession implements Session {
       if (!this.closeError) this.failSession(`cannot load audio-worklet.js: ${String(error)}`);
     });
     const display = this.video.display.writable;
-    const fallbackState = loadFallbackState(this.storageKey);
     const options = {
       config,
       storageKey: this.storageKey,
-      fallbackState,
-      isFallbackCurrent: hasClosedSincePageLoad(this.storageKey),
       storagePort,
       workletPort,
       display,
     };
     const transferred = [storagePort, workletPort, ...(display ? [display] : [])];
+    const startDriver = async (isCurrent: boolean): Promise<void> => {
+      const fallback = { isFallbackCurrent: isCurrent, fallbackState: loadFallbackState(this.storageKey) };
+      if (!(await this.driver.startEngine(transfer({ ...options, ...fallback }, transferred)))) return;
+      announceStart(this.storageKey, this.closed);
+      addEventListener("pagehide", (this.recordClosure = recordClosure.bind(undefined, this.storageKey)));
+    };
     const timeout = compileEngine(this.options.onLoadProgress).then((): Promise<void> => sleep(loadTimeoutMs));
     try {
       await Promise.all([
         this.watchWorker(this.engineWorker, "engine-worker.js", timeout),
         this.watchWorker(this.storageWorker, "storage-worker.js", timeout),
-        this.awaitCall(this.driver.startEngine(transfer(options, transferred))),
+        this.awaitCall(isFallbackCurrent(this.storageKey).then(startDriver)),
       ]);
     } catch (error: unknown) {
       this.releaseResources("the engine did not start");
       throw error;
     }
-    addEventListener("pagehide", (this.recordClosure = recordClosure.bind(undefined, this.storageKey)));
     this.video.handleEngineStarted((listener: Listener<"settings">): void => void this.on("settings", listener));
     this.on("settings", this.audio.applySettings.bind(this.audio));
     this.audio.startChecks(this.video.players, this.driver.audio.setDeviceState);

@@ -1,9 +1,10 @@
 // Keeps the engine's state in localStorage, which has its own quota, while files have used up that of IndexedDB,
 // or while the browser denies IndexedDB. It runs on the page's thread.
 
+import { runUnderLock } from "./availability.js";
 import type { VersionedState } from "./instance.js";
 import { getKeyValueStore, trySetItem } from "./key-value.js";
-import { STORAGE_NAME } from "./layout.js";
+import { getLockName, isLockHeld, STORAGE_NAME } from "./layout.js";
 
 /** Browsers round their clocks. No browser stores a closure and restarts within this time. */
 const CLOCK_TOLERANCE_MS = 100;
@@ -38,7 +39,21 @@ export function recordClosure(key: string): void {
  * Tells whether an instance of `key` has closed since this page began to load, as in a reload. The browser has then not
  * been restarted, so localStorage has lost nothing.
  */
-export function hasClosedSincePageLoad(key: string): boolean {
+function hasClosedSincePageLoad(key: string): boolean {
   const closure = JSON.parse(getKeyValueStore().getItem(CLOSURE_KEY) ?? "{}") as { key?: string; time?: number };
   return closure.key === key && Date.now() - (closure.time ?? 0) <= performance.now() + CLOCK_TOLERANCE_MS;
+}
+
+function getStartedLockName(key: string): string {
+  return `${getLockName(key)}/started`;
+}
+
+/** Tells other tabs until `closed` resolves that an instance of `key` runs, and has stored its first choices. */
+export function announceStart(key: string, closed: Promise<void>): void {
+  void Promise.allSettled([runUnderLock(getStartedLockName(key), (): Promise<void> => closed)]);
+}
+
+/** Tells whether a later loadFallbackState returns the newest choices. A tab that is still starting proves nothing. */
+export async function isFallbackCurrent(key: string): Promise<boolean> {
+  return hasClosedSincePageLoad(key) || isLockHeld(getStartedLockName(key));
 }

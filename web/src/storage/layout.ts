@@ -30,10 +30,14 @@ export function getTakeoverLockName(key: string): string {
   return `${getLockName(key)}/takeover`;
 }
 
-export async function isSessionOpen(key: string): Promise<boolean> {
+export function isSessionOpen(key: string): Promise<boolean> {
+  return isLockHeld(getLockName(key));
+}
+
+export async function isLockHeld(lockName: string): Promise<boolean> {
   if (await findLockDenial()) return false;
   const { held = [] } = await navigator.locks.query();
-  return held.some(({ name }: LockInfo): boolean => name === getLockName(key));
+  return held.some(({ name }: LockInfo): boolean => name === lockName);
 }
 
 /** Where the browser denies storage, the directory is missing and cannot be created. */

@@ -6,7 +6,7 @@ import { broadcastChange, reportFullStorage } from "./changes.js";
 import { EntryOpener, type EntryHandle } from "./entry-opener.js";
 import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, isQuotaError, logFailure } from "./errors.js";
 import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
-import { getLockName, getTakeoverLockName, isSessionOpen, openSessionDirectory } from "./layout.js";
+import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
 import { needsNameSync, syncEntryNames } from "./name-sync.js";
 import { Overlay } from "./overlay.js";
 import { IDLE_RETENTION_MS, removeIdleSessions } from "./reclamation.js";
@@ -76,10 +76,8 @@ export class SessionStore {
     this.key = key;
     // The outer lock makes the order of start counts equal to the order of steals.
     await runUnderLock(getTakeoverLockName(key), async (): Promise<void> => {
-      const hasRunningInstance = await isSessionOpen(key);
       if (!(await findLockDenial())) await this.stealLock(getLockName(key));
       this.instance = await Instance.takeOver(key, fallback);
-      if (hasRunningInstance) this.instance.mayLackState = false;
     });
     await this.startInstance();
     return this.instance.record;

@@ -38,7 +38,8 @@ export class EngineDriver {
     this.links = proxy(new LinkSet(this.enterEngine, page.paths));
   }
 
-  async startEngine(options: DriverOptions): Promise<void> {
+  /** Returns false if choices may be lost and the instance could not mute, as when another tab has replaced it. */
+  async startEngine(options: DriverOptions): Promise<boolean> {
     const storage = new StoreSupervisor(options.storagePort, options.storageKey, this.page.restartStorageWorker);
     let stateVersion = 0;
     this.stateWriter = new StateWriter((state: Uint8Array): Promise<void> =>
@@ -71,10 +72,12 @@ export class EngineDriver {
       links.attachTransformer((event as RTCTransformEvent).transformer),
     );
     void storage.waitForTakeover().then((): void => this.enterEngine().storeReplaced());
-    if (mayLackChoices) await this.stopMedia(options.config).catch(logFailure("mute and pause"));
+    const hasChoices =
+      !mayLackChoices || (await this.stopMedia(options.config).then((): boolean => true, logFailure("mute and pause")));
     this.loop.advanceEngine();
     // The page takes an import that the engine has not reported for an interrupted one.
     await host.waitForTransferReports();
+    return hasChoices === true;
   }
 
   refreshStatus(): void {
@@ -138,6 +141,7 @@ export class EngineDriver {
     console.warn("galewright: full storage may have lost the last choices, so the session starts muted and paused");
     await this.enterEngine().applyAction("mute", true, "0");
     if (!video.disabled) await this.enterEngine().applyAction("pause_video", true, "0");
+    await this.storeChanges();
   }
 
   private async writeState(storage: StoreSupervisor, state: VersionedState): Promise<void> {

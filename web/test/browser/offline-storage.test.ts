@@ -69,6 +69,14 @@ void describe("storage without a node", PARALLEL, (): void => {
       await checkChoices(await connectSdkPage(environment, "field"), false);
     }, OFFLINE));
 
+  test("a tab that is still starting on full storage does not lift the mute of the next", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const starting = await setQuota(environment, 1);
+      await starting.evaluate(`new Promise((resolve) => navigator.locks
+        .request("galewright-v1/field.${environment.sessionId}", () => new Promise(() => resolve())).catch(String))`);
+      await checkChoices(await connectSdkPage(environment, "field"), true);
+    }, OFFLINE));
+
   test("a mute and a pause hold in a Firefox that is killed on a full disk", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {
