@@ -1,12 +1,14 @@
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { CallPage, createRandomFile, formatLink, waitUntilHealthy } from "../support/call.js";
+import { CallPage, createRandomFile, formatLink, readProbe, waitUntilHealthy } from "../support/call.js";
 import { BLANK_URL, Environment } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
+import { waitUntil } from "../support/process.js";
 
 /** The age up to which a node accepts a token of `issueToken`. */
 const MAX_TOKEN_AGE_SECONDS = 5400;
 const REMAINING_VALIDITY_SECONDS = 20;
+const RECOVERY_TIMEOUT_MS = 15_000;
 
 async function checkRestartAfterExpiry(environment: Environment): Promise<void> {
   // Both browsers start before the token is issued.
@@ -22,6 +24,11 @@ async function checkRestartAfterExpiry(environment: Environment): Promise<void> 
   await expert.waitForTransfer("plan.bin", "completed");
   await expiry;
   await expert.page.reload();
+  await waitUntil(
+    "the restarted expert has a picture",
+    async (): Promise<boolean> => (await readProbe(expert.page)).freshTimes.length > 0,
+    RECOVERY_TIMEOUT_MS,
+  );
   await waitForFreshVideo(expert.page);
   await waitUntilHealthy({ field, expert });
 }
