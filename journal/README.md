@@ -258,6 +258,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [One blocked read stopped every outgoing file](bug-blocked-source-read.md)
 - [A browser's close overtook a cancellation](bug-cancel-overtaken-by-close.md)
 - [The drain of a stopping relay could be cancelled](bug-cancel-stopping-relay.md)
+- [Chat was out of order after a crash](bug-chat-order-after-crash.md)
 - [`--check` accepted settings that a start refused](bug-check-differs.md)
 - [Bug: a restart voided an announced cancellation or pause](bug-choice-voided-by-restart.md)
 - [The test of cleared site data failed once](bug-cleared-site-data-test.md)
@@ -266,14 +267,17 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A concurrent `generate` restores a retired key](bug-concurrent-rotate.md)
 - [The test of the console without a majority failed once](bug-console-failure-test.md)
 - [A peer that waited alone held a relay's drain](bug-drain-lone-peer.md)
+- [Relay drains used up the backoff of new paths](bug-drains-spend-backoff.md)
 - [A malformed filter lists every session](bug-dropped-filter.md)
 - [A freeze was recorded twice](bug-duplicate-freeze.md)
 - [The test of two relays with one ID failed now and then](bug-duplicate-relay-test.md)
+- [A file waited on a metered uplink although another worked](bug-file-stays-metered.md)
 - [Format 3 commands applied differently from the released build](bug-format-3-rules.md)
 - [One report made a leader commit 50 times a second](bug-freeze-commit-loop.md)
 - [The inspection test failed now and then](bug-frozen-tab-test.md)
 - [A changed file of a full batch failed at the limit](bug-full-batch-changed-file.md)
 - [A new call waited for a full node although another had space](bug-full-node-retry-after.md)
+- [A sender with a full queue could not open its session again](bug-full-queue-restart.md)
 - [send failed although every file had arrived](bug-full-state-directory.md)
 - [Half-joined sessions took every socket](bug-half-joined-deadlock.md)
 - [A forgotten offline tab took the call](bug-hidden-offline-tab.md)
@@ -297,7 +301,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [K11: stalls on long routes were noticed late](bug-k11-deadlines-on-long-routes.md)
 - [Sessions that moved onto a full relay stalled its residents](bug-k12-full-relay.md)
 - [Overloaded nodes let joined sessions lose their leases](bug-k13-overloaded-leases.md)
-- [K13: a refused relay fallback blocks the rejoin (open)](bug-k13-refused-fallback.md)
+- [K13: a refused relay fallback blocks the rejoin](bug-k13-refused-fallback.md)
 - [K14: faults of a browser's paths](bug-k14-browser-paths.md)
 - [Blocked UDP healed slowly between a browser and a Go peer](bug-k14-go-peer-standby.md)
 - [K14: a gap of 32,768 packets broke a browser's path](bug-k14-srtp-gap.md)
@@ -321,6 +325,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Pause all on a large batch blocked the page](bug-pause-all-blocks-page.md)
 - [The two users pointed at different paused pictures](bug-paused-pictures-differ.md)
 - [A pause shortened the retention of a later end](bug-paused-retention.md)
+- [A camera without permission was described as faulty](bug-permission-shown-as-cable.md)
 - [A restarted local cluster found its port in use](bug-port-lock-test.md)
 - [A node's restart sent waiting sessions to the end of the queue](bug-queue-position-lost.md)
 - [The differential test failed now and then](bug-reference-color-test.md)
@@ -330,9 +335,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [`rotate` reports success for a key that it does not control](bug-rotate-overridden-key.md)
 - [Delete removed the file of another call](bug-same-file-in-two-calls.md)
 - [A restarted sender reported 0 saved bytes](bug-saved-bytes-after-restart.md)
+- [A receiver deleted a saved file that a restored backup lacked](bug-saved-file-lost-in-restore.md)
 - [Leads about the signaling nodes](bug-server-leads.md)
 - [A rolling upgrade from bfc521f cut new nodes off from old ones](bug-shared-connections-in-format-3.md)
 - [A short retention deletes a transfer that has no outcome](bug-short-retention.md)
+- [Working calls read `recovering` after a node's graceful restart](bug-slow-dial-after-drain.md)
+- [Opening a path stopped a working call while the system listed its interfaces](bug-slow-interface-listing.md)
 - [A node that started on a full disk answered nothing](bug-start-on-full-disk.md)
 - [Bug: a suspension during the join delayed the first step to 42 s](bug-step-deadline-after-suspension.md)
 - [A suspended tab blocked its file in the second tab](bug-suspended-tab-file.md)
