@@ -107,3 +107,9 @@ limits stay at 10 s, and the outer one, which includes Chromium's start and hid 
 | "a file survives a reload of the sender and a second tab at the receiver", 1 failure in 18 | The second tab took 8 to 13 s to load, and the first finished the file meanwhile, so it was never `active` there | Until the takeover, the link carries only 40% of the rest |
 | Any download soon after a page opens, 1 in 13 | A stored file's row is replaced when its session reports the file. The key press then reached the page's body | `clickButton` repeats a press that produced no click |
 | "300 photos", 43 s of a 60 s wait | No stall: files completed in every 2 s, at 2 to 10 a second. Each takes about ten syncs, and the forced collections took 27 s of 70 in the storage worker | The wait fails after 30 s without a completion, which is how the hang showed. It no longer bounds the total |
+
+## A standby before the drain
+
+`TestDrainMovesSessionsWithoutStall` once counted five admissions for six calls under the race detector. Its timeline showed the cause: a call asks for a standby
+2.4 s after it becomes healthy, and one got it on the restarted relay 0.2 s before the drain began. The test now counts the six admissions from before
+that restart. Its bound on their rate still starts with the drain.

@@ -128,6 +128,8 @@ func TestDrainMovesSessionsWithoutStall(t *testing.T) {
 			c.waitForHealthyPath(client.PathRelay)
 			require.Equal(t, drained.Name, c.getActiveRelay())
 		}
+		// A call may get its standby on the remaining relay as soon as that is up, before the drain.
+		admissionsBeforeRestart := sumStats(t, cluster.Signaling, getAdmissionCount)
 		require.NoError(t, remaining.Restart(t.Context()))
 		require.NoError(t, remaining.WaitUntilReady(t.Context()))
 		for c := range reports {
@@ -136,9 +138,9 @@ func TestDrainMovesSessionsWithoutStall(t *testing.T) {
 
 		drainedAt, admissionsBefore := time.Now(), sumStats(t, cluster.Signaling, getAdmissionCount)
 		require.NoError(t, drained.Drain(t.Context()))
-		admissionCount := sumStats(t, cluster.Signaling, getAdmissionCount) - admissionsBefore
-		require.GreaterOrEqual(t, admissionCount, int64(callCount))
-		require.LessOrEqual(t, float64(admissionCount-1), admissionsPerSecond*time.Since(drainedAt).Seconds())
+		admissionsAfter := sumStats(t, cluster.Signaling, getAdmissionCount)
+		require.GreaterOrEqual(t, admissionsAfter-admissionsBeforeRestart, int64(callCount))
+		require.LessOrEqual(t, float64(admissionsAfter-admissionsBefore-1), admissionsPerSecond*time.Since(drainedAt).Seconds())
 		for c, report := range reports {
 			report.waitForCompletion()
 			require.Equal(t, remaining.Name, c.getActiveRelay())
