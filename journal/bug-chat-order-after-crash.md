@@ -11,6 +11,6 @@ The expert then read 1, 4, 2, 3 for good.
 repeats both in the new epoch. A predecessor that was confirmed meanwhile, possibly by another device, is announced instead of repeated.
 Sorting by a sequence number was rejected, because step 4 would still be shown first.
 
-**Cost.** Up to 37 bytes for each message, and a short message for such an announcement. An earlier release's page takes the ID as opaque, so a call with one works, without this protection.
+**Cost.** Up to 37 bytes for each message, and a short message for such an announcement. An earlier release's page takes the ID as opaque and names no predecessor, so a call with one works, without this protection.
 
 **Test.** `web/test/browser/chat-order.test.ts`.

@@ -1,6 +1,6 @@
 # Leads about the signaling nodes
 
-**Found by** independent model testers, who read the code but had no time to run these.
+**Found by** independent model testers, who read the code but did not run these cases.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

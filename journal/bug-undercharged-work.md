@@ -19,7 +19,7 @@ although each freeze decodes the whole history.
 
 **Symptom.** In the leader's test fixture, each request of an ended session with 4,096 files took a follower 7 ms, and the budget allowed 1,000 a second.
 
-**Cause.** Followers hold a settled session packed, so any command for it decodes and encodes all of it. The search for the confirmed transfers, which the lead suspected, took 50 µs.
+**Cause.** Followers hold a settled session packed, so any command for it decodes and encodes all of it. The search for the confirmed transfers, which the tester suspected, took 50 µs.
 
 **Fix.** Both are charged.
 

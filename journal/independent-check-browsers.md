@@ -102,7 +102,7 @@ The first four rows were read, and two of them also run. The others were only re
 ## Final pass
 
 Another model that wrote none of the code checked 83b405c (source f1fa1e6, browser assets 5d81efa) with a new throwaway program. Its
-37 rules come from the brief, `docs/guarantees.md` and the pages on messages and webhooks. Four more cover fsync order. Each rule reported a
+37 rules come from the requirements, `docs/guarantees.md` and the pages on messages and webhooks. Four more cover fsync order. Each rule reported a
 violation in a doctored copy of each run's record. The method is the one above, with these differences.
 
 | Part | Difference |

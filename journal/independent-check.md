@@ -1,6 +1,6 @@
 # Independent check
 
-A model that wrote none of the system checked it against the brief and the manual. The machine was shared and busy.
+A model that wrote none of the system checked it against the requirements and the manual. The machine was shared and busy.
 
 ## Method
 
@@ -320,7 +320,7 @@ carrier can read, were only reviewed in the code.
 
 | Change | Reason |
 |---|---|
-| Weaker: after lost commits, a receiver's `completed` needs no registry record, if the file is identical and no new save is claimed | The brief needs a majority for a saved chunk, and only identical bytes for a completion. Reporting `failed` would be the wrong answer |
+| Weaker: after lost commits, a receiver's `completed` needs no registry record, if the file is identical and no new save is claimed | The requirements ask for a majority for a saved chunk, and only identical bytes for a completion. Reporting `failed` would be the wrong answer |
 | Weaker: audio does not violate a mute if its `SendAudio` call was still running when the unmute was called | One packet was stamped 0.2 s before an unmute. No audio or message call of that starved peer is recorded as returning until after the unmute call, so the two overlapped. Slow calls are now recorded |
 | Weaker: during link faults, a freeze may be dated late if it keeps its length | Finding 5. The rule was new |
 | Browsers run after the other plans, not beside them | Finding 6. This eases the workload after a failure, so run 4 does not cover starved browsers |
