@@ -9,6 +9,18 @@ as when other tests delete namespaces. A peer opens paths and sends datagrams in
 
 **Fix.** A reading runs on its own goroutine. After 50 ms, new sockets use the previous one.
 
-**Cost.** During such a delay, a socket for an address that is newer than the previous reading is not bound to its device. A peer that discovers its uplinks by itself still waits for a current list when it opens a path.
+**Cost.** During such a delay, a socket for an address that is newer than the previous reading is not bound to its device.
 
 **Test.** `TestNewSocketsDoNotWaitForASlowReadingOfTheSystem`.
+
+## The list of uplinks
+
+A peer that discovers its uplinks by itself also waited for a current list whenever it opened a path.
+
+**Fix.** After 50 ms, it gets the previous list too. Only the poll for changes, which has its own goroutine, still waits, so a change is reported no later than before.
+A list that was over 5 s old when the reading began is not used: no session was polling, and the machine may have moved to another network.
+
+**Cost.** A path that opens during such a delay starts on the previous uplinks, until the next poll after the reading. A session that starts in an idle process still waits.
+
+**Tests.** `TestOpeningAPathDoesNotWaitForASlowListingOfUplinks`, `TestChangeOfUplinksIsReportedAsSoonAsASlowReadingEnds` and
+`TestFirstSessionAfterAnIdlePeriodGetsCurrentUplinks`, on a modelled reading only.

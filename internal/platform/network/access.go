@@ -75,6 +75,10 @@ func (a *Access) WatchUplinks(changed func()) (stop func()) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	timer = a.clock.AfterFunc(uplinkPollInterval, func() {
+		if host, isHost := a.network.(interface{ waitForDiscovery() }); isHost {
+			// Otherwise a slow reading would delay the report of its change until the next poll.
+			host.waitForDiscovery()
+		}
 		current := a.ListUplinks()
 		mutex.Lock()
 		defer mutex.Unlock()

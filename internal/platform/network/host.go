@@ -2,6 +2,7 @@ package network
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,12 @@ type Host struct {
 	GetUplinks func() ([]Uplink, error)
 	// BindSocket, if not nil, replaces the call that ties a new socket to the interface with the address local.
 	BindSocket func(descriptor uintptr, local netip.Addr) error
+
+	// cache, if not nil, replaces systemCache.
+	cache *stateCache
 }
+
+func (h Host) getCache() *stateCache { return cmp.Or(h.cache, systemCache) }
 
 // ListUplinks implements [UplinkLister]. The system's routes decide the order and the costs.
 func (h Host) ListUplinks() ([]Uplink, error) {
@@ -33,7 +39,14 @@ func (h Host) ListUplinks() ([]Uplink, error) {
 	case len(h.Interfaces) > 0:
 		return convertToUplinks(h.Interfaces), nil
 	default:
-		return systemCache.getState().uplinks, nil
+		return h.getCache().listUplinks(), nil
+	}
+}
+
+// waitForDiscovery returns once ListUplinks has a current result, however long the system's reading takes.
+func (h Host) waitForDiscovery() {
+	if h.GetUplinks == nil && len(h.Interfaces) == 0 {
+		h.getCache().getState()
 	}
 }
 
@@ -56,7 +69,7 @@ func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr, uplinkName 
 	controlErr := socket.Control(func(descriptor uintptr) {
 		if h.BindSocket != nil {
 			err = h.BindSocket(descriptor, local)
-		} else if device, found := findBoundDevice(local, uplinkName); found {
+		} else if device, found := h.findBoundDevice(local, uplinkName); found {
 			// If the system refuses, the socket still works on the first uplink and under source routing.
 			_ = bindToDevice(descriptor, device, local)
 		}
@@ -66,9 +79,9 @@ func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr, uplinkName 
 
 // findBoundDevice skips devices without a default route, which the routing table selects by itself.
 // Among several devices with the address local, it prefers the one called name.
-func findBoundDevice(local netip.Addr, name string) (selected net.Interface, found bool) {
+func (h Host) findBoundDevice(local netip.Addr, name string) (selected net.Interface, found bool) {
 	if local.IsGlobalUnicast() {
-		for _, device := range systemCache.getStatePromptly().devices {
+		for _, device := range h.getCache().getStatePromptly().devices {
 			if device.hasAddress(local) && device.hasDefaultRoute() && (!found || device.Name == name) {
 				selected, found = device.Interface, true
 			}
@@ -162,7 +175,7 @@ func (h Host) listenOnUplink(uplinkName string, local netip.Addr, receive Receiv
 	// The default buffers still work, with more loss in bursts.
 	_ = conn.SetReadBuffer(socketBufferSize)
 	_ = conn.SetWriteBuffer(socketBufferSize)
-	_, isBound := findBoundDevice(local, uplinkName)
+	_, isBound := h.findBoundDevice(local, uplinkName)
 	socket := hostSocket{conn: conn, isBound: isBound}
 	go socket.readPackets(receive)
 	return socket, nil

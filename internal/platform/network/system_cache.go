@@ -8,9 +8,11 @@ import (
 const (
 	// discoveryLifetime is how long all sessions of a process share one reading of the system's tables.
 	discoveryLifetime = 200 * time.Millisecond
-	// slowReadingTimeout is the duration of a reading after which new sockets use the previous one. Linux holds
-	// a reading back while any network device of the machine changes, and a peer sends nothing while it opens a socket.
+	// slowReadingTimeout is the duration of a reading after which callers use the previous one. Linux holds
+	// a reading back while any network device of the machine changes, and a peer sends nothing while it opens a path.
 	slowReadingTimeout = 50 * time.Millisecond
+	// maxWatchedStateAge bounds the age of the state at the start of a reading, while a session polls the uplinks.
+	maxWatchedStateAge = 10 * uplinkPollInterval
 )
 
 var systemCache = &stateCache{readState: newSystemReader()}
@@ -87,4 +89,13 @@ func (c *stateCache) getStatePromptly() systemState {
 	case <-timeout:
 		return state
 	}
+}
+
+// listUplinks is getStatePromptly while a session polls the uplinks. Otherwise the previous state may be of another network,
+// and no call is running that a reading could delay.
+func (c *stateCache) listUplinks() []Uplink {
+	if state, reading := c.refreshIfOutdated(); reading != nil && reading.startedAt.Sub(state.readAt) > maxWatchedStateAge {
+		return c.getState().uplinks
+	}
+	return c.getStatePromptly().uplinks
 }
