@@ -68,11 +68,24 @@ makes one trial again. Cells are mean seconds frozen of 75 on a link that really
 **Cost.** Behind such a shaper, a satellite call and the expert's own files stay on UDP, with a small picture and slow files. A policer is still left.
 No family of 40 held-out corpus cases is worse.
 
+Two attempts to remove that cost failed. Cells are mean seconds frozen of 45 on four seeds, on a link that really has 128 kbit/s, with a file in each direction.
+
+| Variant | 60 ms | 620 ms | A satellite call leaves a shaper |
+|---|---|---|---|
+| None (kept) | 0 | 0.3 | No |
+| Every peer makes one trial, on any route | 20.1 | 10.4 | With a file in each direction, but not with one upload |
+| Streams open without a trial, and the ranking decides | 19.0 | 0.3 | No |
+
+A fix must measure a stream's rate without moving the payload to it, for example by a pair of large probes. That was not tried.
+
 **Left.** At 128 kbit/s and 600 ms, the first overflow can still start a trial. In three runs of nine real calls, most never froze, and the worst of each run for 2, 11 and 22 s of 60.
 One run of the old code had a median of 3.4 s, and 10.5 s at worst.
+The simulation shows such a trial on 3 of 400 seeds, if the hosts pause for a mean of 20 ms and frame sizes vary, and on none with only one of the two.
+Those calls freeze for 1.3, 3.0 and 6.7 s, and each for under 2 s without streams. It does not reach the 22 s of the real call.
 
 Below 100 kbit/s the trial remains, since a shaper there leaves little of a call. On a link that is really that slow, it freezes the picture for 23 s of 75 at 80 kbit/s, against none without streams.
 A floor of 48 kbit/s, and three rules that end a trial at the stream's first delay or low rate, left 16 to 19 s. So the trial is not the only cause there.
+At 110 kbit/s and 60 ms, a call with a file in each direction also freezes, for a mean of 12.5 s of 45 on four seeds. That was not traced.
 
 **Tests.** `TestRelayedCallOnASteadyNarrowLinkDoesNotStall`, `TestCallOnAShortRouteLeavesAShaperOfUDP` and `TestStreamsAreRequestedOnlyIfTheLinkDoesNotExplainTheRate` in `internal/peer/engine/dataplane`.
-`TestRelayedCallBelow100KbpsDoesNotStall` is expected to fail.
+`TestRelayedCallBelow100KbpsDoesNotStall`, `TestSatelliteCallAndExpertLeaveAShaperOfUDP` and `TestBusyPeersOnASatelliteLinkOf128KbpsDoNotStall` are expected to fail.

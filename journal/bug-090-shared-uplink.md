@@ -60,6 +60,7 @@ The site of four misses its bound on one seed of twenty with the old code too, a
 Eight calls on 2 Mbit/s still stall on 7 seeds of 72, for up to 5 s, against 15 and 30 s.
 
 **Tests.** `TestSixteenCallsOnOneCellularLinkDoNotStall` and `TestTwelveCallsOnOneSatelliteLinkDoNotStall`.
+`TestEightCallsOnOneCellularLinkDoNotStall` runs those seven seeds, and is expected to fail.
 
 ## Four uploads in a short satellite queue (partly fixed)
 

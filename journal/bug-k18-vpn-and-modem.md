@@ -46,6 +46,7 @@ an uplink that has only inherited the default route of one that is gone. On Linu
 A program that bonds two modems by setting only the second to `unmetered` must now set both.
 
 **Left.** A hotspot, or a phone with another driver, is unmetered in a process that has never seen it as a backup. The drivers' names were not read from a real phone.
+`TestPhoneWithTheDefaultRouteAtStartIsNotUnmetered` shows it, and is expected to fail. Its subnet would identify an iPhone, but other phones' subnets look like any Wi-Fi.
 
 **Tests.** `TestPhoneStaysABackupAfterWiFiDisappears` in `test/sites`, `TestBackupKeepsItsCostWhenItInheritsTheDefaultRoute`, `TestFirstOfTwoModemsIsAPreferredBackup`,
 `TestModemsAndTetheredPhonesAreRecognizedInSysfs` and `TestPreferredBackupPrecedesOnlyOtherBackups`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -57,6 +58,19 @@ func TestBackupKeepsItsCostWhenItInheritsTheDefaultRoute(t *testing.T) {
 		uplinks := rankUplinks(step.devices, nil)
 		history.retainCosts(uplinks)
 		require.Equal(t, step.expected, formatCosts(uplinks), "step %d", index)
+	}
+}
+
+// An iPhone assigns the subnet 172.20.10.0/28, both as a hotspot and over USB with a generic driver such as cdc_ncm.
+func TestPhoneWithTheDefaultRouteAtStartIsNotUnmetered(t *testing.T) {
+	for _, name := range []string{"wlan0", "usb0"} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, "the phone counts as unmetered")
+			phone := buildDevice(name, "172.20.10.2/28", "0.0.0.0/0", 600)
+			uplinks := rankUplinks([]device{phone}, parseAddresses("172.20.10.2"))
+			backupHistory{}.retainCosts(uplinks)
+			require.NotEqual(t, wire.CostUnmetered, uplinks[0].Cost, "the phone counts as unmetered")
+		})
 	}
 }
 

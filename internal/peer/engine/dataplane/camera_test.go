@@ -41,6 +41,11 @@ func (s *session) startCamera() *camera {
 	return s.camera
 }
 
+// varyFrameSizes makes the encoder miss each planned size by up to 20%.
+func (c *camera) varyFrameSizes() {
+	c.getSize = func(plannedSize int) int { return int(float64(plannedSize) * (0.8 + 0.4*c.session.Random.Float64())) }
+}
+
 func buildPayload(number uint32, size int) []byte {
 	payload := make([]byte, size)
 	for i := range payload {

@@ -85,9 +85,7 @@ func (c corpusCase) startSessions(s *simulation, uplinks []*uplink) []*session {
 			sendFile()
 		}
 		if index < c.callCount {
-			started.startCamera().getSize = func(plannedSize int) int {
-				return int(float64(plannedSize) * (0.8 + 0.4*s.Random.Float64()))
-			}
+			started.startCamera().varyFrameSizes()
 		}
 		if c.hasSpeech {
 			started.startMicrophones()

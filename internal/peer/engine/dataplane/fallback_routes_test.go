@@ -79,14 +79,15 @@ func (e *tcpEnd) writeDatagram(size int, deliver func()) {
 }
 
 // fallbackModel adds the routes that the transport opens over TCP and TLS on the relay paths of a session with one uplink.
-// Each pair of the two peers' protocols is a route. The expert's link is ample, so only the field peer's streams are modelled.
+// Each pair of the two peers' protocols is a route. Only the streams of streamRole are modelled; the other link is ample.
 type fallbackModel struct {
 	session *session
 	// streamUplink carries the streams. It differs from that of the session if only UDP is shaped.
 	streamUplink *uplink
+	streamRole   wire.Role
 	isRequested  map[wire.Role]bool
 	protocols    map[wire.Role][]transport.Protocol
-	// connections holds the field peer's streams, and routeEnds that of each open fallback route, which is nil for UDP.
+	// connections holds the streams of streamRole, and routeEnds that of each open fallback route, which is nil for UDP.
 	connections map[streamKey]map[wire.Role]*tcpEnd
 	routeEnds   map[dataplane.RouteKey]map[wire.Role]*tcpEnd
 }
@@ -100,7 +101,7 @@ var fallbackProtocols = []transport.Protocol{transport.UDP, transport.TCP, trans
 
 func newFallbackModel(session *session) *fallbackModel {
 	return &fallbackModel{
-		session: session, streamUplink: session.uplinks[0], isRequested: map[wire.Role]bool{},
+		session: session, streamUplink: session.uplinks[0], streamRole: wire.Role_FIELD, isRequested: map[wire.Role]bool{},
 		protocols:   map[wire.Role][]transport.Protocol{wire.Role_FIELD: fallbackProtocols[:1], wire.Role_EXPERT: fallbackProtocols[:1]},
 		connections: map[streamKey]map[wire.Role]*tcpEnd{},
 		routeEnds:   map[dataplane.RouteKey]map[wire.Role]*tcpEnd{},
@@ -116,7 +117,7 @@ func (m *fallbackModel) requestStreams(role wire.Role) {
 	s := m.session
 	for _, path := range s.paths {
 		for _, protocol := range fallbackProtocols[1:] {
-			if role == wire.Role_FIELD && path.Kind == wire.PathKind_RELAY {
+			if role == m.streamRole && path.Kind == wire.PathKind_RELAY {
 				m.connections[streamKey{path.Id, protocol}] = s.connectTCP(m.streamUplink)
 			}
 		}
@@ -140,12 +141,10 @@ func (m *fallbackModel) openRoute(path *wire.Path, fieldProtocol, expertProtocol
 	if _, isOpen := m.routeEnds[key]; isOpen || index == 0 || path.Kind != wire.PathKind_RELAY {
 		return
 	}
-	m.routeEnds[key] = m.connections[streamKey{path.Id, fieldProtocol}]
+	protocols := map[wire.Role]transport.Protocol{wire.Role_FIELD: fieldProtocol, wire.Role_EXPERT: expertProtocol}
+	m.routeEnds[key] = m.connections[streamKey{path.Id, protocols[m.streamRole]}]
 	for _, peer := range s.listPeers() {
-		route, protocol := peer.describeRoute(0), expertProtocol
-		if peer.role == wire.Role_FIELD {
-			protocol = fieldProtocol
-		}
+		route, protocol := peer.describeRoute(0), protocols[peer.role]
 		if route.ID, route.Protocol = key.Route, protocol; protocol != transport.UDP {
 			route.Overhead = streamFramingSize + tcpmodel.HeaderSize
 		}

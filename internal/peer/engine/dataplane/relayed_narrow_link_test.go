@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
@@ -104,5 +105,54 @@ func TestCallOnAShortRouteLeavesAShaperOfUDP(t *testing.T) {
 		started.fallbacks.streamUplink = s.newUplink(buildLink(10*mbps, 60*ms, 0))
 		s.RunFor(50 * time.Second)
 		require.Greater(t, started.expert.savedSize, 4_000_000, "bytes saved beside a shaper of %d bit/s", rate)
+	}
+}
+
+func TestSatelliteCallAndExpertLeaveAShaperOfUDP(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundTrip time.Duration
+		// The peer of shapedRole is behind the shaper, and sends a file.
+		shapedRole wire.Role
+	}{
+		"satellite": {620 * ms, wire.Role_FIELD},
+		"expert":    {60 * ms, wire.Role_EXPERT},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownissue.ExpectFailure(t, "bytes saved beside the shaper")
+			s := newSimulation(t, 1)
+			started := relayedCall{rate: 128 * kbps, roundTrip: test.roundTrip}.startSession(s)
+			started.fallbacks.streamUplink = s.newUplink(buildLink(10*mbps, test.roundTrip, 0))
+			started.fallbacks.streamRole = test.shapedRole
+			sender := started.field
+			if test.shapedRole == wire.Role_EXPERT {
+				sender = started.expert
+			}
+			started.sendFile(sender, 1<<30, 4)
+			s.RunFor(50 * time.Second)
+			// UDP carries at most 800,000 bytes in that time.
+			require.Greater(t, sender.other.savedSize, 1_000_000, "bytes saved beside the shaper")
+		})
+	}
+}
+
+// These are the seeds below 400 on which the field peer requests streams in the first 12 s.
+func TestBusyPeersOnASatelliteLinkOf128KbpsDoNotStall(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "seconds of stall after a request for streams")
+	for _, seed := range []uint64{166, 234, 361} {
+		s := newSimulation(t, seed)
+		started := relayedCall{rate: 128 * kbps, roundTrip: 600 * ms}.startSession(s)
+		for _, peer := range started.listPeers() {
+			peer.host = s.startBusyHost(hostLoad{pauseTime: 20 * ms, runTime: 200 * ms})
+		}
+		started.camera.varyFrameSizes()
+		s.RunFor(corpusWarmUpTime + time.Minute)
+		cause := "without a request for streams"
+		if started.fallbacks.isRequested[wire.Role_FIELD] {
+			cause = "after a request for streams"
+		}
+		stallTime := started.camera.summarizeSince(corpusWarmUpTime).stallTime
+		assert.Less(t, stallTime.Seconds(), 2.0, "seconds of stall %s on seed %d", cause, seed)
 	}
 }

@@ -3,6 +3,7 @@ package dataplane_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
@@ -28,6 +29,17 @@ func TestSixteenCallsOnOneCellularLinkDoNotStall(t *testing.T) {
 	site := buildCalls(16, 4, properties{Rate: 4 * mbps, QueueBytes: 500_000, Delay: 40 * ms, Jitter: 20 * ms})
 	site.hasSpeech = true
 	requireMeanStall(t, site, 4, 0.5)
+}
+
+// These are the seeds below 72 that stall.
+func TestEightCallsOnOneCellularLinkDoNotStall(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "seconds of stall")
+	site := buildCalls(8, 2, properties{Rate: 2 * mbps, QueueBytes: 250_000, Delay: 40 * ms, Jitter: 20 * ms})
+	site.hasSpeech = true
+	for _, seed := range []uint64{5, 36, 43, 51, 54, 64, 69} {
+		assert.Zero(t, site.measure(newSimulation(t, seed))["stall-s"], "seconds of stall on seed %d", seed)
+	}
 }
 
 func TestTwelveCallsOnOneSatelliteLinkDoNotStall(t *testing.T) {
