@@ -13,6 +13,6 @@ The other files of a batch have no failed read, and an independent model tester 
 device of each source's directory, and waits if the nearest existing parent is on another (`TestSourceOnAnUnmountedDiskIsAwaited`).
 
 One of the two reproductions still failed, because it mounted the second disk outside the sender's mount namespace. It passes once the disk
-is also mounted there.
+is also mounted there, and that copy still fails at bfc521f.
 
 **Test.** `TestSourceIsReopenedAfterItsDiskIsReconnected`.
