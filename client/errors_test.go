@@ -61,6 +61,27 @@ func TestCloseStoresMuteOrFails(t *testing.T) {
 	}
 }
 
+func TestReceivedFileWaitsWhileTheStateCannotBeStored(t *testing.T) {
+	sessionID := rand.Text()
+	config, store := newFileConfig(sessionID, "expert"), &failingStore{Store: client.NewDirectoryStore(t.TempDir())}
+	config.Store = store
+	receiver, _ := connectWithProgress(t, config)
+	sender, events := connectWithProgress(t, newFileConfig(sessionID, "field"))
+	poller.WaitUntil(t, "the session is healthy", func() bool { return receiver.GetStatus().Status == client.Healthy })
+	store.isFull.Store(true)
+	defer store.isFull.Store(false)
+	mustSucceed(sender.SendSource(mustSucceed(client.NewFileSource(createSourceFile(t)))))
+	poller.WaitUntil(t, "the file waits for the state", func() bool {
+		status := receiver.GetStatus()
+		return status.Reason == client.ReasonStorageBackpressure && strings.Contains(status.Detail, "save state")
+	})
+	for len(events) > 0 {
+		require.Zero(t, (<-events).SavedBytes)
+	}
+	store.isFull.Store(false)
+	require.Equal(t, client.TransferCompleted, waitForOutcome(t, events).State)
+}
+
 func TestStatusAndLogNameUntrustedCertificate(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil)
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)

@@ -12,7 +12,13 @@ returning receiver deletes its whole, verified file.
 
 Publishing every whole file would need no mark, but would override a cancellation that [the receiver missed during its verification](bug-023-cancelled-file-published.md).
 
-**Cost.** A file completes one write of the state later. A failed write does not hold it, because a full disk would then fail a file that it holds whole. With that
-failure, the crash and the restore together still lose the file, and the sender reports an unconfirmed failure.
+**A failed write of the mark.** The first fix went on after such a write, so that a full disk could not fail a file that it holds whole. With that failure, the crash and the
+restore still lost the file. The exception also gained little, because both stores write a record to publish a file. A failed write now holds the file like any other
+failed disk operation, and its last chunks do not count as saved. In a browser the write must reach IndexedDB, since a killed browser can lose the copy in `localStorage`.
 
-**Tests.** `TestSavedFileThatABackupLacksIsPublished` and `TestMissedCancellationHoldsAfterTheDeletionOfARestoredSession`.
+**Cost.** A file completes one write of the state later. While that write fails, both peers report `storage_backpressure`, and after 10 minutes the transfer
+fails, even if the smaller record of the publication would have fitted.
+
+**Tests.** `TestSavedFileThatABackupLacksIsPublished`, `TestMissedCancellationHoldsAfterTheDeletionOfARestoredSession`, `TestRestoreLosesNoSavedFileOfAReceiverWhoseStateWriteFails`
+and `TestVerifiedFileWaitsForAFailingStateWrite` in the simulation, and `TestReceivedFileWaitsWhileTheStateCannotBeStored` for the Go SDK. The browser's
+part has only `web/test/unit/state-writer.test.ts`: no test fails that one write in a real browser.

@@ -56,10 +56,15 @@ func (i *instance) drawDiskDelay() time.Duration {
 func (i *instance) StartOperation(operation transfer.Operation) {
 	i.loops.operations.countEvent(i)
 	i.scheduleTask(i.drawDiskDelay(), func() {
-		if operation.IsLast || operation.Kind == transfer.AwaitState {
+		if operation.IsLast {
 			_ = i.writeState() // As in package native, a failing disk does not hold back the operation.
 		}
-		result := i.executor.Execute(operation)
+		result := transfer.Result{Operation: operation}
+		if operation.Kind == transfer.AwaitState {
+			result.Err = i.writeState()
+		} else {
+			result = i.executor.Execute(operation)
+		}
 		if result.Err != nil {
 			i.hasDiskFailed = true
 			i.logf("disk operation %d of transfer %d failed: %v", operation.Kind, operation.Transfer, result.Err)

@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
@@ -137,6 +139,56 @@ func TestSavedFileThatABackupLacksIsPublished(t *testing.T) {
 			})
 		}
 	}
+}
+
+// failingStateSession fails each write of the state, and no other call.
+type failingStateSession struct{ store.Session }
+
+func (failingStateSession) SaveState([]byte) error { return syscall.ENOSPC }
+
+// sendFileWithFailingState returns a minute after a receiver whose state writes fail has verified a file.
+// If the registry records finalizing, it returns before the receiver hears that.
+func sendFileWithFailingState(t *testing.T, s *session) (repairDisk func()) {
+	sim, receiver := s.simulator, s.expert.getNewestInstance()
+	s.field.getNewestInstance().sendFile(chunkSize)
+	id, stored := s.files[0].id, receiver.stored
+	require.True(t, sim.RunUntil(time.Minute, func() bool { return receiver.transfers[id].State == wire.TransferState_TRANSFER_ACTIVE }))
+	require.NoError(t, receiver.writeState())
+	require.False(t, receiver.hasVerifiedFile(id))
+	receiver.stored = failingStateSession{stored}
+	for deadline := sim.Now() + time.Minute; sim.Now() < deadline; sim.RunFor(timerResolution / 2) {
+		if sim.cluster.readSession(s.id).Transfers[0].State == wire.TransferState_TRANSFER_FINALIZING {
+			break
+		}
+	}
+	require.True(t, receiver.hasVerifiedFile(id))
+	return func() { receiver.stored = stored }
+}
+
+func TestRestoreLosesNoSavedFileOfAReceiverWhoseStateWriteFails(t *testing.T) {
+	sim, s := startFileSession()
+	restoreBackup := backUpShard(t, s)
+	sendFileWithFailingState(t, s)
+	isSaved := len(sim.cluster.readSession(s.id).Transfers[0].Saved) > 0
+	s.expert.crashDevice(true)
+	sim.RunFor(time.Second)
+	restoreBackup()
+	sim.RunFor(time.Minute)
+	s.expert.startInstance()
+	sim.RunFor(time.Minute)
+	require.Equal(t, isSaved, s.files[0].hashReceivedFile() != nil, "the file must be published if and only if it was saved")
+}
+
+func TestVerifiedFileWaitsForAFailingStateWrite(t *testing.T) {
+	sim, s := startFileSession()
+	repairDisk := sendFileWithFailingState(t, s)
+	for _, p := range s.listPeers() {
+		require.Equal(t, wire.Reason_STORAGE_BACKPRESSURE, p.getNewestInstance().status.Reason)
+	}
+	repairDisk()
+	sim.RunFor(5 * time.Second)
+	require.NotNil(t, s.files[0].hashReceivedFile())
+	require.Equal(t, wire.TransferState_TRANSFER_COMPLETED, s.field.getNewestInstance().transfers[s.files[0].id].State)
 }
 
 func TestMissedCancellationHoldsAfterTheDeletionOfARestoredSession(t *testing.T) {

@@ -38,6 +38,8 @@ func (o *storageOutput) executeOperation(operation transfer.Operation) transfer.
 		return o.executeOnSource(operation, o.readSemaphore)
 	case transfer.CheckSource:
 		return o.executeOnSource(operation, o.checkSemaphore)
+	case transfer.AwaitState:
+		return transfer.Result{Operation: operation, Err: o.waitForState()}
 	}
 	var result transfer.Result
 	if err := o.callStore(func() { result = o.executeOnStore(operation) }, o.shouldAbandonStore); err != nil {

@@ -91,8 +91,6 @@ func (o *storageOutput) StartOperation(operation transfer.Operation) {
 	o.operations.Go(func() {
 		if operation.IsLast {
 			o.session.application.transfers.waitForTasks()
-		} else if operation.Kind == transfer.AwaitState {
-			_ = o.waitForState() // A full disk must not hold back a file that it has stored whole.
 		}
 		result := o.executeOperation(operation)
 		if result.Err != nil {

@@ -13,7 +13,7 @@ export interface FileCommands {
   reportTransfer(transfer: Transfer): void;
   /** Resolves when the application has received all earlier reports. */
   waitForTransferReports(): Promise<unknown>;
-  /** Settles with the write of the newest state. */
+  /** Rejects unless the newest state is stored so that it survives a crash. */
   waitForState(): Promise<void>;
   /** Returns `data`, which a call to the store then moves instead of copying. */
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer>;

@@ -42,7 +42,7 @@ export class EngineDriver {
   async startEngine(options: DriverOptions): Promise<boolean> {
     const storage = new StoreSupervisor(options.storagePort, options.storageKey, this.page.restartStorageWorker);
     let stateVersion = 0;
-    this.stateWriter = new StateWriter((state: Uint8Array): Promise<void> =>
+    this.stateWriter = new StateWriter((state: Uint8Array): Promise<boolean> =>
       this.writeState(storage, { state, stateVersion: ++stateVersion }),
     );
     const { enterEngine, page, links } = this;
@@ -144,9 +144,11 @@ export class EngineDriver {
     await this.storeChanges();
   }
 
-  private async writeState(storage: StoreSupervisor, state: VersionedState): Promise<void> {
+  /** Returns false if IndexedDB has refused `state`. A killed browser can lose the fallback. */
+  private async writeState(storage: StoreSupervisor, state: VersionedState): Promise<boolean> {
     const isStored = await storage.saveState(state).catch(ignoreStorageFailure);
     if (!isStored) await this.page.saveFallbackState(state);
+    return isStored !== undefined;
   }
 
   private storeChanges(): Promise<void> {

@@ -96,7 +96,7 @@ export class WorkerHost implements EngineHost {
   }
 
   waitForState(): Promise<void> {
-    return this.stateWriter.waitUntilStored();
+    return this.stateWriter.waitUntilDurable();
   }
 
   markForTransfer(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer> {

@@ -19,10 +19,13 @@ func (p *peer) StartOperation(operation transfer.Operation) {
 	p.host.Call("trackOperation", startPromise(func() (any, error) {
 		if operation.IsLast {
 			_, _ = awaitPromise(p.host.Call("waitForTransferReports")) // It never rejects.
-		} else if operation.Kind == transfer.AwaitState {
-			_, _ = awaitPromise(p.host.Call("waitForState")) // Full storage must not hold back a file that is stored whole.
 		}
-		result := p.executor.Execute(operation)
+		result := transfer.Result{Operation: operation}
+		if operation.Kind == transfer.AwaitState {
+			_, result.Err = awaitPromise(p.host.Call("waitForState"))
+		} else {
+			result = p.executor.Execute(operation)
+		}
 		engineMutex.Lock()
 		defer engineMutex.Unlock()
 		p.engine.HandleOperationResult(getTime(), result)

@@ -41,7 +41,7 @@ const (
 	CheckSource
 	// CloseFile closes an incoming file and deletes nothing.
 	CloseFile
-	// AwaitState does nothing. The driver runs it once it has stored the newest state, or has failed to.
+	// AwaitState succeeds once the driver has stored the newest state durably, and fails if that write does.
 	AwaitState
 )
 
