@@ -28,4 +28,8 @@ video is paused. A first attempt took `readyState` for proof of a picture, which
 **Cost.** One more message of at most 16 KiB for such a reload. The same test covers it.
 
 **Left.** No copy exists if both pages close at once, or if the expert reloads during an outage in which the pause began, as an independent model tester showed.
-The technician then points at a picture that the expert lacks.
+The technician then points at a picture that the expert lacks. A test of the second case is expected to fail.
+
+Two fixes were considered, and neither was built. The technician's preview holds a picture that was never sent, and after a reload one from the pause itself, so sending it would
+override the pause. The expert's page could store its last picture when it closes. That leaves a camera picture in the browser's storage after every call, and needs a
+further message, so that a stale copy from an earlier tab or call is never shown or sent.

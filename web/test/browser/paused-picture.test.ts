@@ -1,7 +1,9 @@
+import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { startCall, type CallPage } from "../support/call.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
+import { expectFailure } from "../support/known-issue.js";
 import { waitUntil } from "../support/process.js";
 
 const PICTURE_TIME_SCRIPT: string = bundlePageScript("picture-time");
@@ -69,6 +71,27 @@ async function checkPausedPictures(environment: Environment): Promise<void> {
   await waitForSamePicture("the technician's pause");
 }
 
+async function checkReloadInOutage(environment: Environment): Promise<void> {
+  const { field, expert } = await startCall(environment);
+  environment.network.setLinkState("down");
+  await expert.waitForStatus("recovering");
+  await field.clickButton("Pause video");
+  await field.waitForText("Resume video");
+  await expert.page.reload();
+  environment.network.setLinkState("up");
+  await expert.waitForStatus("paused");
+  // A chat message in each direction takes as long as the request for the picture and its answer.
+  await expert.sendChat("first message");
+  await field.waitForText("first message");
+  await field.sendChat("second message");
+  await expert.waitForText("second message");
+  await sleep(PICTURE_DELAY_MS);
+  const stillCount = await expert.countElements("#still");
+  await expectFailure("the expert has no picture", (): void =>
+    assert.equal(stillCount, 1, "the expert has no picture"),
+  );
+}
+
 void describe("a paused call", PARALLEL, (): void => {
   for (const [field, expert] of [
     ["chromium", "firefox"],
@@ -77,4 +100,7 @@ void describe("a paused call", PARALLEL, (): void => {
     test(`shows one picture to a technician in ${field} and an expert in ${expert}`, (): Promise<void> =>
       Environment.run(checkPausedPictures, { browsers: { field, expert } }));
   }
+
+  test("shows its picture to an expert who reloads in the outage in which the pause began", (): Promise<void> =>
+    Environment.run(checkReloadInOutage, { browsers: { field: "chromium", expert: "chromium" } }));
 });
