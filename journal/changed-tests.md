@@ -143,3 +143,23 @@ So the new model hides no regression, and its bound is as strict as the old one.
 | The decoder's log in `differential.test.ts` and `media.test.ts` | A skip to a keyframe is allowed, and `decoder.test.ts` finds hangs | [Starvation gave the same message](flaky-tests.md#firefoxs-decoder-without-cpu) |
 | `go-peer-standby.test.ts` | The standby must again open within 3 s of the first relayed route | It took at most 0.65 s in 24 calls, three at a time on five cores |
 | `TestChromiumReceivesItsEchoBeforeAndAfterAnICERestart` | The old sockets are blocked, and two waits are longer | [Chromium may keep a pair that works](flaky-tests.md#chromiums-echo-without-cpu) |
+
+## Review of the last replacements
+
+A model read these changes afterwards, without having seen them made. It is not fully independent, since it took over the upkeep of the tests of files and storage.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The ICE restart | See above | Justified. The later echo must now use a new socket, which is stricter. The waits are longer, and a restart beside working sockets is no longer tested |
+| Each device's reopening, and the headset | See above | Stricter. The fixture delivers `ended` itself, so Firefox's own event stays untested |
+| The decoder's log | See above | Weaker, and justified. A hang that needs several frames in the decoder is missed |
+| The standby to a Go peer, and `tunnel-expiry.test.ts` | Their bounds of 3 s and 15 s are back | Stricter |
+| `waitForCompletions` | Fails after 30 s without a completion, instead of 60 s in total | Weaker in total time, and justified: it looks for a hang, which it finds sooner. The count is still exact |
+| A file and a second tab | The link carries 40% of the rest until the takeover | Justified, with the same checks of saved bytes and digest. On a slow machine the first tab is idle at the takeover |
+| `clickButton` | Repeats a key press that produced no click | Justified. It hides that a replaced row loses the focus |
+| Download all in Firefox | Requires the bytes of 12 separate files, after Delete all, instead of an archive | Stricter: it was expected to fail. It no longer reads the page's error |
+| The list of 31 files after a reload | Waits until the outcomes are durable | Weaker: an earlier reload is not tested |
+| The listing without IndexedDB, and the power loss after a log's expiry | Both must pass. The expected failures are now the opening of the file, and a new origin | Stricter |
+| `TestInterruptedReceiverStillConnectsAfterItsSessionIsDeleted` | Its store has a partial file, and the receiver must reach a node, not only open the store | Stricter. A second test covers the store without a file. Neither publishes a file |
+| The mute on full storage | Covers the pause and the unmute too, and closes the session before the page | Broader, but **weaker**: an orderly close precedes the loss. A start on full storage is muted anyway, so only the mute and the unmute together show that a choice is stored |
+| "a chat message is not confirmed while storage is full" | Resumes the video first | As strict. A first start on full storage is paused |
