@@ -161,5 +161,5 @@ A model read these changes afterwards, without having seen them made. It is not 
 | The list of 31 files after a reload | Waits until the outcomes are durable | Weaker: an earlier reload is not tested |
 | The listing without IndexedDB, and the power loss after a log's expiry | Both must pass. The expected failures are now the opening of the file, and a new origin | Stricter |
 | `TestInterruptedReceiverStillConnectsAfterItsSessionIsDeleted` | Its store has a partial file, and the receiver must reach a node, not only open the store | Stricter. A second test covers the store without a file. Neither publishes a file |
-| The mute on full storage | Covers the pause and the unmute too, and closes the session before the page | Broader, but **weaker**: an orderly close precedes the loss. A start on full storage is muted anyway, so only the mute and the unmute together show that a choice is stored |
+| The mute on full storage | Covers the pause and the unmute too | Stricter, now that an orderly close of the session before the loss is removed again. A start on full storage is muted anyway, so only the mute and the unmute together show that a choice is stored |
 | "a chat message is not confirmed while storage is full" | Resumes the video first | As strict. A first start on full storage is paused |

@@ -25,7 +25,6 @@ async function restartAfterChoice(environment: Environment, isStopped: boolean, 
   environment.sessionId = "full";
   const page = await connectSdkPage(environment, "field");
   await page.evaluate(`session.setMuted(${isStopped}).then(() => session.setVideoPaused(${isStopped}))`);
-  await page.evaluate("session.close()");
   await page.close();
   const blank = await setQuota(environment, laterQuotaSize);
   await waitForExpression(blank, "navigator.locks.query().then(({ held }) => held.length === 0)");
