@@ -16,6 +16,7 @@ groups:
   frozen: {sessions: 2, field_links: [cellular], expert_link: office}
   muted: {sessions: 1, field_links: [cellular], expert_link: office}
   queued: {sessions: 2, field_links: [cellular], expert_link: office}
+  delayed: {sessions: 2, field_links: [cellular], expert_link: office}
 events:
   - {at_s: 3, kind: peer_crash, target: crashed, side: expert, for_s: 1}
   - {at_s: 6, kind: peer_file_edit, target: edited, side: expert}
@@ -27,6 +28,8 @@ events:
   - {at_s: 20, kind: peer_action, target: crashed, action: pause_transfer}
   # Frames wait in the queue until the expert has a newer epoch.
   - {at_s: 2, kind: link_set, target: queued, values: {up_kbps: 0}, for_s: 4}
+  # Both peers begin an attempt, and the field peer's request arrives after the expert's has been granted.
+  - {at_s: 2, kind: link_set, target: delayed, values: {rtt_ms: 4000}, for_s: 4}
 expect:
   # Fails if the recorder no longer understands the engine's file segments.
   - {metric: goodput_ratio, target: edited, window_s: [3, 27], stat: mean, min: 0.85, max: 1.15, basis: floor}
