@@ -152,6 +152,9 @@ type Heartbeat struct {
 	Uplink string `protobuf:"bytes,15,opt,name=uplink,proto3" json:"uplink,omitempty"`
 	// What a node has passed on from another device of the receiver's user.
 	DeviceChoices *DeviceChoices `protobuf:"bytes,30,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
+	// The mute and pause that the registry lacks: those of the sender, or, with the
+	// receiver's role, those of the instance that the receiver has replaced.
+	UncommittedChoices *DeviceChoices `protobuf:"bytes,29,opt,name=uncommitted_choices,json=uncommittedChoices,proto3" json:"uncommittedChoices,omitempty"`
 }
 
 func (x *Heartbeat) Reset() {
@@ -286,12 +289,19 @@ func (x *Heartbeat) GetDeviceChoices() *DeviceChoices {
 	return nil
 }
 
-// The mute, pause and leave of a user on a device that the registry has not registered yet.
+func (x *Heartbeat) GetUncommittedChoices() *DeviceChoices {
+	if x != nil {
+		return x.UncommittedChoices
+	}
+	return nil
+}
+
+// The mute, pause and leave of a user on a device, which the registry lacks.
 type DeviceChoices struct {
 	unknownFields []byte
 	Role          Role   `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
 	InstanceId    uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
-	// Each has only setting, value and chosen_at_ms.
+	// Each has only setting, value, chosen_at_ms, original_at_ms and original_store_hash.
 	Actions []*Action `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
 	// On the clock of chosen_at_ms. Each hop adds the time for which it has held the message.
 	SentAtMs int64 `protobuf:"varint,4,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
@@ -464,6 +474,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.PictureAgeMs = protobuf_go_lite.ClonePtr(m.PictureAgeMs)
 	r.UnreportedFreeze = protobuf_go_lite.CloneVTValue(m.UnreportedFreeze)
 	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
+	r.UncommittedChoices = protobuf_go_lite.CloneVTValue(m.UncommittedChoices)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -643,6 +654,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.SpeechFloor != that.SpeechFloor {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.UncommittedChoices, that.UncommittedChoices) {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
@@ -900,6 +914,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.UncommittedChoices != nil {
+		size, err := m.UncommittedChoices.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.SpeechFloor != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SpeechFloor))
@@ -1250,6 +1276,10 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SpeechFloor)
+	if m.UncommittedChoices != nil {
+		l = m.UncommittedChoices.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	if m.DeviceChoices != nil {
 		l = m.DeviceChoices.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -1692,6 +1722,21 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 29:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedChoices", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.UncommittedChoices == nil {
+				m.UncommittedChoices = &DeviceChoices{}
+			}
+			if err := m.UncommittedChoices.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeviceChoices", wireType)

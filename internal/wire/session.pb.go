@@ -860,8 +860,7 @@ type Intent struct {
 	CancelledTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=cancelled_transfers,json=cancelledTransfers,proto3" json:"cancelledTransfers,omitempty"`
 	// The instance has no camera or display.
 	VideoDisabled bool `protobuf:"varint,8,opt,name=video_disabled,json=videoDisabled,proto3" json:"videoDisabled,omitempty"`
-	// The cluster's Unix time at which the instance sent this intent to the registry, or 0 if it is unknown.
-	// An intent that copies another device's choice has the time of its newest choice instead.
+	// The cluster's Unix time that no choice in this intent is later than, or 0 if it is unknown.
 	SubmittedAtMs int64 `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs,proto3" json:"submittedAtMs,omitempty"`
 	// A hash of the ID of the store whose instance sent it, or 0.
 	StoreHash uint64 `protobuf:"fixed64,10,opt,name=store_hash,json=storeHash,proto3" json:"storeHash,omitempty"`

@@ -278,6 +278,8 @@ type Action struct {
 	ChosenAtMs int64 `protobuf:"varint,5,opt,name=chosen_at_ms,json=chosenAtMs,proto3" json:"chosenAtMs,omitempty"`
 	// If the action copies a choice on another device, the cluster's Unix time of that choice; otherwise 0.
 	OriginalAtMs int64 `protobuf:"varint,6,opt,name=original_at_ms,json=originalAtMs,proto3" json:"originalAtMs,omitempty"`
+	// With original_at_ms: Intent.store_hash of that device for generation 0, or 0 if it has no store.
+	OriginalStoreHash uint64 `protobuf:"fixed64,7,opt,name=original_store_hash,json=originalStoreHash,proto3" json:"originalStoreHash,omitempty"`
 }
 
 func (x *Action) Reset() {
@@ -324,6 +326,13 @@ func (x *Action) GetChosenAtMs() int64 {
 func (x *Action) GetOriginalAtMs() int64 {
 	if x != nil {
 		return x.OriginalAtMs
+	}
+	return 0
+}
+
+func (x *Action) GetOriginalStoreHash() uint64 {
+	if x != nil {
+		return x.OriginalStoreHash
 	}
 	return 0
 }
@@ -448,6 +457,7 @@ func (m *Action) CloneVT() *Action {
 	r.Generation = m.Generation
 	r.ChosenAtMs = m.ChosenAtMs
 	r.OriginalAtMs = m.OriginalAtMs
+	r.OriginalStoreHash = m.OriginalStoreHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -584,6 +594,9 @@ func (this *Action) EqualVT(that *Action) bool {
 		return false
 	}
 	if this.OriginalAtMs != that.OriginalAtMs {
+		return false
+	}
+	if this.OriginalStoreHash != that.OriginalStoreHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -889,6 +902,11 @@ func (m *Action) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.OriginalStoreHash != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.OriginalStoreHash))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.OriginalAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OriginalAtMs))
 		i--
@@ -1072,6 +1090,7 @@ func (m *Action) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ChosenAtMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.OriginalAtMs)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.OriginalStoreHash)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1563,6 +1582,17 @@ func (m *Action) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalStoreHash", wireType)
+			}
+			m.OriginalStoreHash = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.OriginalStoreHash = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
