@@ -24,10 +24,13 @@ type outbox struct {
 	sessionSizes map[string]int
 	// oversizedIDs holds the sessions that have over twice sessionShareSize.
 	oversizedIDs map[string]bool
+	// restoredEvictedCount is the EvictedCount of the snapshot or backup that the outbox came from.
+	restoredEvictedCount uint64
 }
 
 func newOutbox(stored *Outbox) *outbox {
 	o := &outbox{Outbox: cmp.Or(stored, new(Outbox)), sessionSizes: map[string]int{}, oversizedIDs: map[string]bool{}}
+	o.restoredEvictedCount = o.EvictedCount
 	for _, event := range o.Events {
 		o.addSize(event.SessionId, event.SizeVT())
 	}
@@ -76,11 +79,12 @@ func (o *outbox) exceedsShare(sessionID string, kind EventKind) bool {
 }
 
 // CopyOutbox returns a copy that later commands do not change. The caller must not modify its events.
+// Its EvictedCount omits the evictions of a restored state, so that each rise is a new loss.
 func (r *Registry) CopyOutbox() *Outbox {
 	return &Outbox{
 		Events:       slices.Clone(r.outbox.Events),
 		LastSequence: r.outbox.LastSequence,
-		EvictedCount: r.outbox.EvictedCount,
+		EvictedCount: r.outbox.EvictedCount - r.outbox.restoredEvictedCount,
 	}
 }
 

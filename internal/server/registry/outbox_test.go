@@ -62,3 +62,17 @@ func TestFullOutboxEvictsExpiryEventsInSessionOrder(t *testing.T) {
 	require.Equal(t, "s000003", outbox.Events[0].SessionId)
 	require.Equal(t, wire.Reason_EXPIRED, outbox.Events[0].Reason)
 }
+
+func TestRestoreOfABackupCountsNoEviction(t *testing.T) {
+	snapshot := &registry.Snapshot{FormatVersion: registry.FormatVersion, Outbox: &registry.Outbox{EvictedCount: 7}}
+	backup, err := snapshot.MarshalVT()
+	require.NoError(t, err)
+	f := fixture{registry.New(), t}
+	restore := &registry.RestoreChunk{Digest: []byte{1}, Data: backup, IsLast: true}
+	require.Equal(t, wire.Result_APPLIED, f.applyCommand(&registry.Command{Restore: restore}).Code)
+	require.Zero(t, f.CopyOutbox().EvictedCount)
+
+	stored := new(registry.Snapshot)
+	require.NoError(t, stored.UnmarshalVT(f.takeSnapshot()))
+	require.EqualValues(t, 7, stored.Outbox.EvictedCount, "the replicated state has changed")
+}
