@@ -49,13 +49,34 @@ Each row is a real shutdown of ext4 under Chromium 156, with only the file's con
 
 **Tests.** "a saved chunk survives a power loss after its redo log has expired, but before the writeback" and the test after it in `web/test/browser/session-store.test.ts`.
 
+## Under 32 MiB of free space
+
+**Cause.** The name sync is skipped there. Without that guard and with 1 to 4.6 MB free, it failed in 4 of 4 runs, and Chromium then reported an existing file as
+missing until space was freed. The log was deleted all the same, in case a file needed its space.
+
+**Fix.** Without a name sync, a log is deleted only after a write has failed. With 21 MB free on a real ext4, the file then survived the shutdown.
+
+**Cost.** On such a disk, received bytes take twice their size until a write fails or space is freed. That write waits up to 5 s for the deletion, and a file that is being prepared
+for sending fails once. A page without a call frees no such log. A failed name sync is repeated after two minutes, where each expiring log used to repeat it.
+
+**Test.** "a saved chunk survives a power loss after its redo log has expired without space for a sync of names" in `web/test/browser/session-store.test.ts`.
+
 ## What remains, and the attempts that failed
 
-**A new origin.** Chromium appends one record to another unsynced LevelDB log at an origin's first use of OPFS, and deletes the files of an origin without that record. A page causes no
-second write to that database, so it cannot fill its buffers. A power loss still erases files if that one record is not written back within two minutes.
+**Full storage.** A write that waits for space still gets that of the expired logs, without a name sync. Keeping them would stop every file that is larger than half of the
+free space and arrives within two minutes, although it fits.
 
-**Under 32 MiB of free space.** The name sync is skipped. Without that guard and with 1 to 4.6 MB free, it failed in 4 of 4 runs, and Chromium then reported an existing file as
-missing until space was freed. Keeping the log instead would fail a file that needs the log's space.
+We tried a reserve of 32 MiB that is released for the name sync. On a full ext4 the sync then succeeded. But beside a program that retried its writes five times a second, that
+program took the space, the ninth filler failed, and Chromium reported a saved file as missing until space was freed. The store cannot tell that from a loss. So the reserve would lose files on
+a disk that another program fills, which is far more common than a power loss after a late writeback.
+
+**A new origin.** Chromium appends one record to another unsynced LevelDB log at an origin's first use of OPFS, and deletes the files of an origin without that record. A power loss
+still erases files if that one record is not written back within two minutes.
+
+No page can have that record synced. `sandbox_origin_database.cc` writes only to add or remove an origin, never with a sync. We had thought that a page causes no second write there, but
+`remove()` on the root does: it deletes the record and all files, and the next use adds one with a new directory. 100 such cycles added 11 kB to the log in 3.7 s, so two write buffers
+would take tens of minutes. Even then LevelDB replaces a full buffer *before* a write, so the newest record, which is the only valid one, stays in the unsynced log. A fix must therefore keep the
+content outside the default root, and each way of doing so loses more, or doubles every file:
 
 | Attempt | Result |
 |---|---|
@@ -64,4 +85,5 @@ missing until space was freed. Keeping the log instead would fail a file that ne
 | Keep files only in an [overlay](bug-005-browser-full-disk.md) | IndexedDB did not open in a browser that started on a full disk, and Chromium closes it after any failed write. No file could be downloaded to make space. Not built further |
 | Keep the log until its file is deleted | Not built: it doubles every received file. Deleting logs only when space runs out would fill the disk with copies, at which point Chromium evicts whole origins |
 
-**Test.** "a saved chunk survives a power loss before the writeback of the record of a new origin" is expected to fail.
+**Tests.** "a saved chunk survives a power loss before the writeback of the record of a new origin" and "a saved chunk survives a power loss after a write has needed the space of its redo log"
+are expected to fail.

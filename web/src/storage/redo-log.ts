@@ -137,18 +137,23 @@ function formatEntry({ path, createdAt }: LoggedEntry): string {
 let syncedEntries = new Set<string>();
 
 /**
- * Deletes the log of each entry that has existed for `minAgeMs`, after `syncNames`. A failure of that does not keep
- * the logs, because a waiting file may need their space.
+ * Deletes the log of each entry that has existed for `minAgeMs`, after `syncNames`. If that fails, the logs of unsynced
+ * entries are kept, unless `needsSpace` says that a write waits for their space.
  */
-export async function deleteExpiredLogs(syncNames: () => Promise<void>, minAgeMs?: number): Promise<void> {
+export async function deleteExpiredLogs(
+  syncNames: () => Promise<void>,
+  needsSpace: boolean,
+  minAgeMs?: number,
+): Promise<void> {
   const isSynced = (entry: LoggedEntry): boolean => syncedEntries.has(formatEntry(entry));
   await runUnderLock(LOG_NAME, async (): Promise<void> => {
     let expired = await listExpiredEntries(minAgeMs);
     if (!expired.every(isSynced)) {
       const existing = await listExpiredEntries(-Infinity);
       const isSuccessful = await syncNames().then((): boolean => true, logFailure("sync the names of stored files"));
-      syncedEntries = new Set((isSuccessful ? existing : expired).map(formatEntry));
-      expired = (await listExpiredEntries(minAgeMs)).filter(isSynced);
+      if (isSuccessful) syncedEntries = new Set(existing.map(formatEntry));
+      expired = await listExpiredEntries(minAgeMs);
+      if (isSuccessful || !needsSpace) expired = expired.filter(isSynced);
     }
     if (expired.length > 0) await deleteLogs(expired.map(({ path }: LoggedEntry): EntryPath => path));
   });

@@ -1,5 +1,6 @@
 import { transfer } from "comlink";
 import { createSHA256 } from "hash-wasm";
+import { sleep } from "../loading.js";
 import { findFileDenial, findLockDenial, runUnderLock, type StorageDeniedError } from "./availability.js";
 import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
 import { broadcastChange, reportFullStorage } from "./changes.js";
@@ -23,6 +24,10 @@ import { SpaceReserve } from "./space-reserve.js";
 import { isOpen, writeFully } from "./sync-handle.js";
 
 const LOG_EXPIRY_INTERVAL_MS = 5000;
+/** A name sync that fails for lack of space fills the disk for a moment, so it is repeated rarely. */
+const NAME_SYNC_RETRY_INTERVAL_MS = 120_000;
+/** A write that fails this soon after a failed name sync may have met the sync's own probe for free space. */
+const NAME_SYNC_INTERFERENCE_MS = 1000;
 const HANDLE_IDLE_TIMEOUT_MS = 500;
 const USE_TIME_INTERVAL_MS = 3_600_000;
 
@@ -53,6 +58,9 @@ export class SessionStore {
   private readonly replacement: PromiseWithResolvers<void> = Promise.withResolvers();
   /** Files wait for it, because they could take the free space that it has found. */
   private nameSync: Promise<unknown> | undefined;
+  private nameSyncFailedAt: number = -Infinity;
+  /** Tells whether a write has failed since the start of the last trim of the redo log. */
+  private hasFailedWrite: boolean = false;
   private newestImport: Promise<unknown> = Promise.resolve();
 
   /** Undoes the effects of a power loss on all sessions. */
@@ -62,13 +70,9 @@ export class SessionStore {
 
   /** Deletes the expired logs of all sessions. */
   trimRedoLog(minAgeMs?: number): Promise<void> {
-    return deleteExpiredLogs(async (): Promise<void> => {
-      if (!needsNameSync()) return;
-      const sync = this.reserve.requireFreeSpace().then(syncEntryNames);
-      await (this.nameSync = Promise.allSettled([sync]));
-      this.restartIdleTimer();
-      return sync;
-    }, minAgeMs);
+    const needsSpace = this.hasFailedWrite;
+    this.hasFailedWrite = false;
+    return deleteExpiredLogs((): Promise<void> => this.syncNames(), needsSpace, minAgeMs);
   }
 
   /** Must complete before any of the following methods is called. */
@@ -119,7 +123,7 @@ export class SessionStore {
       // The newer instance needs the exclusive handles at once, also if this page's thread is blocked or frozen.
       this.closeHandles();
     });
-    setInterval((): void => void this.trimRedoLog().catch(logFailure("trim the redo log")), LOG_EXPIRY_INTERVAL_MS);
+    void this.trimRedoLogPeriodically();
     setInterval(
       (): void => void this.instance.saveRecord().catch(logFailure("record the time of use")),
       USE_TIME_INTERVAL_MS,
@@ -223,8 +227,26 @@ export class SessionStore {
     return directory ? Array.fromAsync(directory.keys()) : [];
   }
 
+  private async trimRedoLogPeriodically(): Promise<never> {
+    for (;;) {
+      await sleep(LOG_EXPIRY_INTERVAL_MS);
+      if (this.hasFailedWrite || performance.now() - this.nameSyncFailedAt >= NAME_SYNC_RETRY_INTERVAL_MS)
+        await this.trimRedoLog().catch(logFailure("trim the redo log"));
+    }
+  }
+
+  private async syncNames(): Promise<void> {
+    if (!needsNameSync()) return;
+    const sync = this.reserve.requireFreeSpace().then(syncEntryNames);
+    await (this.nameSync = sync.catch((): void => void (this.nameSyncFailedAt = performance.now())));
+    this.restartIdleTimer();
+    return sync;
+  }
+
   private runWrite(write: () => Promise<void>): Promise<void> {
     return write().catch((error: unknown): never => {
+      // On a full disk, IndexedDB also fails with other errors than QuotaExceededError.
+      if (performance.now() - this.nameSyncFailedAt > NAME_SYNC_INTERFERENCE_MS) this.hasFailedWrite = true;
       if (isQuotaError(error)) {
         this.reserve.releaseSpace();
         this.closeHandles();
@@ -322,7 +344,9 @@ export class SessionStore {
   /** A replay that fails, as for lack of space, blocks only the entries that need it. */
   private async recoverEntry(name: string): Promise<void> {
     await this.recoverEntries().catch(async (error: unknown): Promise<void> => {
-      if (await isEntryLost([this.key, name])) reportFullStorage(error);
+      if (!(await isEntryLost([this.key, name]))) return;
+      this.hasFailedWrite = true;
+      reportFullStorage(error);
     });
   }
 

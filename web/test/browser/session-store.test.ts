@@ -55,6 +55,22 @@ async function eraseEntryName(page: Page): Promise<void> {
   await openStore(page);
 }
 
+/** Repeats a write that finds no space, as the engine does, until a trim has deleted every redo log. */
+function failWritesUntilLogsAreDeleted(page: Page): Promise<void> {
+  return waitForExpression(
+    page,
+    `store.writeFile("${DATA_NAME}", 2 ** 50, new Uint8Array(1)).catch(() => store.trimRedoLog(-Infinity))
+      .then(countLoggedFlushes).then((count) => count === 0, (error) => console.log(String(error)))`,
+  );
+}
+
+/** Leaves enough quota for small files, but not for a sync of names. */
+async function openWithLowQuota(environment: Environment): Promise<Page> {
+  const devTools = await (await environment.openTab("expert", BLANK_URL)).createCDPSession();
+  await devTools.send("Storage.overrideQuotaForOrigin", { origin: new URL(PAGE_URL).origin, quotaSize: 16 << 20 });
+  return openWithSavedPart(environment);
+}
+
 void describe("the storage worker", PARALLEL, (): void => {
   test("firefox continues a file after a reload has closed its access handle on a full disk", (): Promise<void> =>
     Environment.run(
@@ -184,17 +200,34 @@ void describe("the storage worker", PARALLEL, (): void => {
         assert.equal(await reopened.evaluate(`readText("${name}").catch(({ name }) => name)`), name);
     }, CHROMIUM));
 
-  test("an expired redo log frees its space on a nearly full disk, and its entry stays readable", (): Promise<void> =>
+  test("an expired redo log frees its space for a write on a nearly full disk, and its entry stays readable", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const disk = new ProfileDisk(environment, "expert");
       const page = await openWithSavedPart(environment);
       disk.fillSpace(4_000_000);
-      // The failed probe for free space can also fail a write of IndexedDB, which the worker's timer repeats.
-      await retryOperation(page, "store.trimRedoLog(-Infinity)");
-      assert.equal(await page.evaluate("countLoggedFlushes()"), 0);
+      await failWritesUntilLogsAreDeleted(page);
       await page.reload();
       const readEntry = `${DIRECTORY_EXPRESSION}.then((directory) => directory.getFileHandle("${DATA_NAME}"))`;
       assert.equal(await page.evaluate(`${readEntry}.then(async (file) => (await file.getFile()).text())`), "first ");
+    }, CHROMIUM));
+
+  test("a saved chunk survives a power loss after its redo log has expired without space for a sync of names", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithLowQuota(environment);
+      await page.evaluate("store.trimRedoLog(-Infinity)");
+      await eraseEntryName(page);
+      assert.equal(await page.evaluate(`readText("${DATA_NAME}").catch(({ name }) => name)`), "first ");
+    }, CHROMIUM));
+
+  test("a saved chunk survives a power loss after a write has needed the space of its redo log", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithLowQuota(environment);
+      await failWritesUntilLogsAreDeleted(page);
+      await eraseEntryName(page);
+      const text = await page.evaluate(`readText("${DATA_NAME}").catch(({ name }) => name)`);
+      await expectFailure("the entry reads as NotFoundError", (): void =>
+        assert.equal(text, "first ", `the entry reads as ${String(text)}`),
+      );
     }, CHROMIUM));
 
   test("a saved chunk survives a power loss before the writeback of the record of a new origin", (): Promise<void> =>

@@ -35,7 +35,7 @@ async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
 
 globalThis.removeIdleSessions = reclamation.removeIdleSessions;
 globalThis.listOpenTimes = instance.listOpenTimes;
-globalThis.deleteExpiredLogs = redoLog.deleteExpiredLogs.bind(undefined, (): Promise<void> => Promise.resolve());
+globalThis.deleteExpiredLogs = redoLog.deleteExpiredLogs.bind(undefined, (): Promise<void> => Promise.resolve(), false);
 globalThis.countLoggedFlushes = async (): Promise<number> =>
   (await openDB(`${STORAGE_NAME}-redo-log`)).count("flushes");
 
