@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/wire/token"
@@ -180,4 +181,24 @@ func TestDelayedFrameKeepsItsAge(t *testing.T) {
 	require.Equal(t, start, clock.convertTimestamp(start, 1<<32-rtpClockRate/2))
 	capturedAt := clock.convertTimestamp(start.Add(5*time.Second), rtpClockRate/2)
 	require.WithinDuration(t, start.Add(time.Second), capturedAt, 2*time.Millisecond)
+}
+
+// measureFinalAge returns the age of a frame after an hour of undelayed frames, whose timestamps advance as at 30 frames/s.
+func measureFinalAge(frameInterval time.Duration) time.Duration {
+	start, clock := time.Now(), captureClock{}
+	var age time.Duration
+	for index := range time.Hour / frameInterval {
+		now := start.Add(index * frameInterval)
+		age = now.Sub(clock.convertTimestamp(now, uint32(index)*(rtpClockRate/30)))
+	}
+	return age
+}
+
+func TestCameraWithATolerableDriftStaysFresh(t *testing.T) {
+	require.Less(t, measureFinalAge(1001*time.Millisecond/30), 10*time.Millisecond)
+}
+
+func TestCameraWithASlowClockStaysFresh(t *testing.T) {
+	knownissue.ExpectFailure(t, "an undelayed frame counts as late")
+	require.Less(t, measureFinalAge(1010*time.Millisecond/30), time.Second, "an undelayed frame counts as late")
 }
