@@ -59,7 +59,6 @@ leadership claims of a lower one, and answers with its own. A log without the co
 
 **Limits.** The lost nodes cannot learn of the forced start while they reach none of its nodes, so they confirm writes until then. One of the two histories must go, and it is
 theirs, with an error in the log. `TestQuorumOfALostHistoryConfirmsNoWrite` is expected to fail. If the forced nodes stop within the few round trips before the topology has its lineage, the lost member list wins, but the shards keep the forced data.
-An independent model tester showed that lost nodes whose IDs were replaced are never told, even without a partition: the mesh sends to one address for each ID, which is the replacement's.
 A cluster below format 4 has no lineage.
 
 **Cost.** One entry and one snapshot in each group for each forced replica, at most. Afterwards 7 bytes in each Raft message and configuration. Putting back copies of all of a shard's disks from before a
@@ -67,6 +66,39 @@ forced start needs the flag again.
 
 **Tests.** `TestQuorumOfALostHistoryOverwritesNoLaterCommit` replaces the expected failure of that name. It checks each history separately, lets the lost one commit too, and varies
 who restarts. `TestForcedStartDiscardsALineageWithoutALog` and `TestRandomForcedStartsOfIntactDisksLoseNoCommit` look for harm from the fix.
+
+## Lost nodes whose IDs were replaced
+
+An independent model tester replaced nodes 3 to 5 under their IDs at new addresses, and started the lost processes again. These reached nodes 1 and 2, yet stayed ready, answered 404 for
+confirmed sessions, and confirmed 20 of 20 new ones that were lost.
+
+**Cause.** Of two processes with one ID, a node ignores the one with the older disk, and the mesh sends only to the other's address. So no message ever carried the lineage to the lost nodes.
+
+**Fix.** A node answers the announcement of an ignored process at the address in it, on a separate connection, with the committed configuration and the generations of each group that has a lineage.
+The lost replica then stops. It stores the generations, so three such processes no longer resume among themselves. The simulation had one machine for each ID, and now routes by address too.
+
+**Rejected.** Accepting the older process for a moment would move the address of the ID, and so drop the replacement's messages.
+
+**Cost.** After a forced start, one message every 100 ms from each node that hears an ignored process, and a connection to it.
+
+**Tests.** `TestReplacedQuorumThatReachesASurvivorServesNothing`, `TestReplacedQuorumThatWasToldDoesNotResumeAlone` and `TestSendToAddressReachesOnlyTheSecondProcessOfANode`.
+
+## A lost quorum that has no answer from a forced node (open)
+
+What remains is a lost quorum at whose known addresses no forced node has answered: those are down, cut off, or have all moved, or the answer is still on its way.
+
+**No fix is possible.** Take nodes 3 to 5 with intact disks, and nodes 1 and 2 silent. In execution A, nodes 1 and 2 have failed. In execution B, the operator took 3 to 5 for lost and forced a start
+from 1 and 2, which are now down, cut off or elsewhere. The forced start wrote only to disks that 3 to 5 cannot read, so their disks, clocks and messages are equal in both, and they act alike.
+In A they must serve, since any two of five nodes may fail. So they serve in B. Each way to tell the two apart fails:
+
+- *Waiting for every member at a start.* One surviving disk suffices for a forced start, so only an answer from all would do, and one failed node would then block every restart.
+  It would not even help against lost nodes that were only cut off or paused, since those never start.
+- *A lease that the forced start waits out.* The lost nodes are a majority and renew it among themselves. A lease that needs every member ends with any one failure.
+- *Relays or peers as witnesses.* In B they may be as unreachable as nodes 1 and 2, or have restarted, and in A the nodes must work without them. A writer through the API needs neither.
+- *Forced nodes that call the former addresses for ever.* That covers only survivors that have all moved, and keeps dialing hosts that the operator has given up.
+- *Keeping both histories.* Both may have granted the same epoch of a session, or have given one transfer two outcomes, so no merged state honours both.
+
+The flag is thus the operator's statement that the lost nodes stay off, and the first step of the procedure says so. `TestQuorumOfALostHistoryConfirmsNoWrite` is execution B.
 
 ## The surviving disk precedes a removal (open)
 

@@ -46,11 +46,13 @@ type Cluster struct {
 
 	config Config
 	trace  hash.Hash32
+	// replacedNodes holds the machines whose IDs others have taken, by address.
+	replacedNodes map[string]*Node
 }
 
 // NewCluster starts config.NodeCount nodes in three zones, all permitted to bootstrap.
 func NewCluster(scheduler *virtualtime.Scheduler, config Config) *Cluster {
-	c := &Cluster{Scheduler: scheduler, config: config, trace: crc32.NewIEEE()}
+	c := &Cluster{Scheduler: scheduler, config: config, trace: crc32.NewIEEE(), replacedNodes: map[string]*Node{}}
 	for range config.NodeCount {
 		c.AddNode()
 	}
@@ -69,6 +71,15 @@ func (c *Cluster) AddNode() *Node {
 		cluster:   c,
 	}
 	c.Nodes = append(c.Nodes, node)
+	return node
+}
+
+// ReplaceNode gives the ID of replaced to a new stopped node with an empty disk, at another address. The
+// replaced machine keeps its disk and its configured members, may run, and gets the packets for its address.
+func (c *Cluster) ReplaceNode(replaced *Node) *Node {
+	node := &Node{Member: replaced.Member, SyncDelay: replaced.SyncDelay, cluster: c}
+	node.Address += "-replacement"
+	c.Nodes[node.ID-1], c.replacedNodes[replaced.Address] = node, replaced
 	return node
 }
 
@@ -101,14 +112,18 @@ func (c *Cluster) IsBalanced() bool {
 // Transmit simulates one mesh message: deliver runs on node to zero, one or two
 // times, possibly in a process that started after the message was sent.
 func (c *Cluster) Transmit(from, to core.NodeID, deliver func()) {
+	c.transmitToNode(from, c.Node(to), deliver)
+}
+
+func (c *Cluster) transmitToNode(from core.NodeID, to *Node, deliver func()) {
 	link := HealthyLink
-	if c.GetLink != nil && from != to {
-		link = c.GetLink(from, to)
+	if c.GetLink != nil && from != to.ID {
+		link = c.GetLink(from, to.ID)
 	}
 	if c.Random.Float64() < link.Loss {
 		return
 	}
-	arrive := func() { c.Node(to).Execute(deliver) }
+	arrive := func() { to.Execute(deliver) }
 	c.Schedule(link.Delay+c.DrawDuration(link.Jitter), arrive)
 	if c.Random.Float64() < link.Duplication {
 		c.Schedule(link.Delay+c.DrawDuration(link.Jitter), arrive)

@@ -2,6 +2,7 @@ package replicationsim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -27,6 +28,9 @@ type Node struct {
 	WasDiskCurrent bool
 
 	cluster *Cluster
+	// members is Options.Members of the latest start, and addresses holds what the core has told the mesh.
+	members   []core.Member
+	addresses map[core.NodeID]string
 	// pendingWrite is the write in progress.
 	pendingWrite []raftlog.Operation
 	// backlog holds the input that arrived before resumeTime.
@@ -44,20 +48,24 @@ func (n *Node) Start() {
 		return
 	}
 	c := n.cluster
-	options := core.Options{Bootstrap: true, ShardCount: c.config.ShardCount}
-	for index, node := range c.Nodes {
-		if index < c.config.NodeCount || node == n {
-			options.Members = append(options.Members, node.Member)
+	if c.Node(n.ID) == n {
+		n.members = nil
+		for index, node := range c.Nodes {
+			if index < c.config.NodeCount || node == n {
+				n.members = append(n.members, node.Member)
+			}
 		}
 	}
+	options := core.Options{Members: slices.Clone(n.members), Bootstrap: true, ShardCount: c.config.ShardCount}
 	c.config.Configure(n, &options)
 	var err error
 	n.Image, err = raftlog.Load(n.Records)
 	n.checkError(err)
 	n.WasDiskCurrent = n.markedRecords != nil && reflect.DeepEqual(n.markedRecords, n.Records)
-	n.markedRecords = nil
+	n.markedRecords, n.addresses = nil, map[core.NodeID]string{}
 	n.Core, err = core.New(core.Config{
 		Options: options, ID: n.ID, Seed: c.Random.Uint64(), Disk: n.Image, IsDiskCurrent: n.WasDiskCurrent,
+		OnAddress: func(id core.NodeID, address string) { n.addresses[id] = address },
 	})
 	n.checkError(err)
 	n.Schedule(c.DrawDuration(core.TickInterval), n.tick)
@@ -158,7 +166,10 @@ func (n *Node) flushOutput() {
 	n.checkError(err)
 	for _, packet := range output.Packets {
 		c.trace.Write(packet.Payload)
-		transmit := func() { c.Transmit(n.ID, packet.To, func() { c.Node(packet.To).Core.Receive(n.ID, packet.Payload) }) }
+		transmit := func() {
+			to := cmp.Or(c.replacedNodes[cmp.Or(packet.Address, n.addresses[packet.To])], c.Node(packet.To))
+			c.transmitToNode(n.ID, to, func() { to.Core.Receive(n.ID, packet.Payload) })
+		}
 		if packet.IsBulk && c.BulkDelay > 0 {
 			c.Schedule(c.BulkDelay, transmit)
 		} else {

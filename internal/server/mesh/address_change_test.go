@@ -23,3 +23,16 @@ func TestFirstMessageAfterAnAddressChangeReachesTheNewAddress(t *testing.T) {
 	}
 	require.EqualValues(t, 3, sender.Stats().OpenedConnections, "an unchanged address must keep its connection")
 }
+
+func TestSendToAddressReachesOnlyTheSecondProcessOfANode(t *testing.T) {
+	shareClusterID := func(config *Config) { config.ClusterID = t.Name() }
+	sender, current := startPair(t, shareClusterID)
+	_, replaced := startPair(t, shareClusterID)
+	testsupport.WaitUntil(t, "both processes have a message", func() bool {
+		sender.SendToAddress(2, replaced.config.Listener.Addr().String(), testChannel, []byte("replaced"))
+		sender.Send(2, testChannel, []byte("current"))
+		return len(replaced.received) > 0 && len(current.received) > 0
+	})
+	require.Equal(t, message{1, []byte("replaced")}, <-replaced.received)
+	require.Equal(t, message{1, []byte("current")}, <-current.received)
+}

@@ -99,11 +99,18 @@ type Mesh struct {
 	addresses map[NodeID]string
 	senders   map[route]*sender
 	links     map[NodeID]*link
+	// addressSenders serve SendToAddress.
+	addressSenders map[addressRoute]*sender
 }
 
 type route struct {
 	to      NodeID
 	channel Channel
+}
+
+type addressRoute struct {
+	route
+	address string
 }
 
 // New starts accepting connections on config.Listener.
@@ -115,7 +122,10 @@ func New(config Config) (*Mesh, error) {
 		config.Dial = tcp.Dial
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	m := &Mesh{config: config, addresses: map[NodeID]string{}, senders: map[route]*sender{}, links: map[NodeID]*link{}}
+	m := &Mesh{
+		config: config, addresses: map[NodeID]string{}, senders: map[route]*sender{}, links: map[NodeID]*link{},
+		addressSenders: map[addressRoute]*sender{},
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.workers.Go(func() { tcp.Serve(m.ctx, config.Listener, maxConnections, m.serveConnection) })
 	return m, nil
@@ -163,6 +173,27 @@ func (m *Mesh) Send(to NodeID, channel Channel, payload []byte) bool {
 		}
 	}
 	return m.enqueue(s, queuedMessage{channel, payload})
+}
+
+// SendToAddress is [Mesh.Send] for a second process with the ID of node to, at address. It has
+// a connection of its own, is never forwarded, and does not affect other messages to that node.
+func (m *Mesh) SendToAddress(to NodeID, address string, channel Channel, payload []byte) bool {
+	return m.enqueue(m.getAddressSender(addressRoute{route{to, channel}, address}), queuedMessage{channel, payload})
+}
+
+func (m *Mesh) getAddressSender(r addressRoute) *sender {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.ctx.Err() != nil {
+		return nil
+	}
+	s := m.addressSenders[r]
+	if s == nil {
+		s = &sender{mesh: m, route: r.route, fixedAddress: r.address, link: new(link), wakeup: wakeup.NewSignal()}
+		m.addressSenders[r] = s
+		m.workers.Go(s.run)
+	}
+	return s
 }
 
 func (m *Mesh) enqueue(s *sender, message queuedMessage) bool {

@@ -3,6 +3,7 @@ package mesh
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -33,6 +34,8 @@ type sender struct {
 	route  route
 	link   *link
 	wakeup wakeup.Signal
+	// fixedAddress, if set, replaces the address of route.to.
+	fixedAddress string
 	// failureLogged limits logging to one line per outage.
 	failureLogged bool
 
@@ -98,10 +101,12 @@ func (s *sender) run() {
 	}
 }
 
+func (s *sender) getAddress() string { return cmp.Or(s.fixedAddress, s.mesh.getAddress(s.route.to)) }
+
 // connectAndSend opens one connection and sends on it until it fails.
 func (s *sender) connectAndSend() error {
 	m := s.mesh
-	address := m.getAddress(s.route.to)
+	address := s.getAddress()
 	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
 	socket, err := m.config.Dial(ctx, address)
 	cancel()
@@ -164,7 +169,7 @@ func (s *sender) sendMessages(conn net.Conn, address string) error {
 		case <-s.wakeup:
 		}
 		s.waitForSchedule()
-		if s.mesh.getAddress(s.route.to) != address {
+		if s.getAddress() != address {
 			return errAddressChanged
 		}
 	}

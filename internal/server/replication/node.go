@@ -309,7 +309,11 @@ func (n *Node) flushOutput(keepalives *keepaliveSender) error {
 		if packet.IsBulk {
 			channel = bulkChannel
 		}
-		n.mesh.Send(packet.To, channel, packet.Payload)
+		if packet.Address == "" {
+			n.mesh.Send(packet.To, channel, packet.Payload)
+		} else {
+			n.mesh.SendToAddress(packet.To, packet.Address, channel, packet.Payload)
+		}
 	}
 	return err
 }

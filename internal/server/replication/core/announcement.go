@@ -41,6 +41,9 @@ type peer struct {
 	// ableToLeadAt is the last running time at which it was not known to be unable to lead. The local node has one too.
 	ableToLeadAt     time.Duration
 	slowSyncDuration time.Duration
+	// lineageAddress is the ignored process that last got the lineages, and gets them again at nextLineagePush.
+	lineageAddress  string
+	nextLineagePush time.Duration
 }
 
 func (p *peer) hasJustExpired(now time.Duration) bool { return now == p.expiry }

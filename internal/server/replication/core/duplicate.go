@@ -50,6 +50,7 @@ func (c *Core) acceptProcess(sender uint64, envelope *schema.Envelope) bool {
 	}
 	order := cmp.Or(cmp.Compare(envelope.DiskCreatedAtMs, p.diskCreatedAtMs), cmp.Compare(envelope.StartedAtMs, p.startedAtMs))
 	if order < 0 && c.now < p.lastReceived+peerTimeout {
+		c.sendLineages(sender, envelope.Announcement.GetAddress())
 		return false
 	}
 	p.startedAtMs, p.diskCreatedAtMs = envelope.StartedAtMs, envelope.DiskCreatedAtMs

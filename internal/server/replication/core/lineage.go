@@ -64,6 +64,27 @@ func (g *group) acceptLineage(from, lineage uint64) bool {
 	return false
 }
 
+// sendLineages tells the ignored process of node id at address of each forced start. It may be a lost node whose ID
+// has been replaced, and all other messages go to the replacement. The generations keep it from resuming after a restart.
+func (c *Core) sendLineages(id uint64, address string) {
+	p := c.getPeer(id)
+	if address == "" || address == p.lineageAddress && c.now < p.nextLineagePush {
+		return
+	}
+	p.lineageAddress, p.nextLineagePush = address, c.now+retryInterval
+	var messages []*schema.GroupMessage
+	for _, g := range c.groups {
+		if g.committedReplicas.GetLineage() != 0 {
+			messages = append(messages, &schema.GroupMessage{
+				Group: g.index, Generations: g.log.GetGenerations(), Fence: &schema.Fence{CommittedReplicas: g.committedReplicas},
+			})
+		}
+	}
+	if len(messages) > 0 {
+		c.outbox.addBulkPacket(id, address, messages...)
+	}
+}
+
 // leaveEarlierLineage follows a rise of the committed lineage.
 func (g *group) leaveEarlierLineage() {
 	if g.lacksLineage() {

@@ -5,6 +5,8 @@ import "github.com/galewright/galewright/internal/server/replication/schema"
 // Packet is a best-effort message for [Core.Receive] on another node.
 type Packet struct {
 	To NodeID
+	// Address, if set, replaces the latest one that [Config.OnAddress] has reported for To.
+	Address string
 	// IsBulk marks snapshots and log copies, which should not delay other packets.
 	IsBulk  bool
 	Payload []byte
@@ -36,6 +38,7 @@ type outbox struct {
 
 type pendingPacket struct {
 	to       uint64
+	address  string
 	isBulk   bool
 	envelope *schema.Envelope
 }
@@ -57,13 +60,18 @@ func (o *outbox) addMessage(to uint64, message *schema.GroupMessage) {
 }
 
 func (o *outbox) addBulkMessage(to uint64, message *schema.GroupMessage) {
-	o.pending = append(o.pending, pendingPacket{to, true, &schema.Envelope{Messages: []*schema.GroupMessage{message}}})
+	o.addBulkPacket(to, "", message)
+}
+
+// addBulkPacket queues messages for the process of node to at address, or at the node's usual address if that is empty.
+func (o *outbox) addBulkPacket(to uint64, address string, messages ...*schema.GroupMessage) {
+	o.pending = append(o.pending, pendingPacket{to, address, true, &schema.Envelope{Messages: messages}})
 }
 
 func (o *outbox) takePackets(header envelopeHeader) []Packet {
 	packets := make([]Packet, len(o.pending))
 	for index, p := range o.pending {
-		packets[index] = Packet{NodeID(p.to), p.isBulk, header.encodeEnvelope(p.envelope)}
+		packets[index] = Packet{NodeID(p.to), p.address, p.isBulk, header.encodeEnvelope(p.envelope)}
 	}
 	clear(o.pending)
 	o.pending = o.pending[:0]
