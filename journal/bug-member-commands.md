@@ -15,3 +15,19 @@ peers away. A drain checks again afterwards, and is undone if no other node is r
 
 **Test.** `TestRepeatedAddKeepsTheMembersLocation`, `TestReplacementThatTheClusterIgnoresRemovesNoNode`,
 `TestRemovedNodeHandsOverItsSockets` and `TestConcurrentDrainsLeaveANode`.
+
+## A removed node among the admin URLs
+
+**Found by** an independent model tester, as two leads. Both repeated with real processes.
+
+**Symptom.** `cluster status` exited with 0 and showed a working cluster without any leader. `cluster add` took 26.5 s instead of 1.5 s.
+
+**Cause.** The commands used the first node that answered. A removed node learns of no leader, so it held a change until the request timed out. The wait of a drain read the same view, in which no node leads.
+
+**Fix.** The status, each change and each wait skip nodes that have been removed or have not joined. The status fails if a removed node is all that it finds.
+
+**Rejected.** Skipping every node without a leader would ask all URLs, and wait for each dead one, just when a cluster has failed.
+
+**Cost.** One more request before a change, and 0.75 s for each skipped node.
+
+**Test.** `TestClusterCommandsSkipNodesThatAreNoMembers`.

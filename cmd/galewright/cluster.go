@@ -18,7 +18,7 @@ func newClusterCommand() *cobra.Command {
 		&cobra.Command{Use: "status", Short: "Show signaling nodes, shards and relays", Args: cobra.NoArgs},
 		display.WriteCluster,
 		func(ctx context.Context, client *api.Client, _ []string) (api.Cluster, error) {
-			return client.InspectCluster(ctx)
+			return client.FetchClusterStatus(ctx)
 		},
 	)
 	var zone string
@@ -84,7 +84,7 @@ func newChangeCommand(
 
 // warnOfLastRelay leaves a failed request to the drain that follows.
 func warnOfLastRelay(ctx context.Context, command *cobra.Command, client *api.Client, id string) {
-	if cluster, err := client.InspectCluster(ctx); err == nil && cluster.IsLastUsableRelay(id) {
+	if cluster, err := client.FetchClusterStatus(ctx); err == nil && cluster.IsLastUsableRelay(id) {
 		command.PrintErrf("warning: %s is the last usable relay, so its sessions have nowhere to move; "+
 			"new calls without a direct path fail, and so do its relayed calls when it stops\n", id)
 	}

@@ -77,6 +77,49 @@ func TestRemovedNodeHandsOverItsSockets(t *testing.T) {
 	require.Contains(t, peer.ReceiveError().Message, "shutting down")
 }
 
+func TestClusterCommandsSkipNodesThatAreNoMembers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 4, admin.Config{})
+	ignoredURL, _ := f.startIgnoredNode()
+	address := f.GetNode(4).GetReplication().ListMembers()[3].Address
+	newClient := func(urls ...string) *api.Client {
+		client, err := api.NewClient(urls, apiKey, nil)
+		require.NoError(t, err)
+		return client
+	}
+	_, err := newClient(f.adminURLs[1]).RemoveNode(t.Context(), "4")
+	require.NoError(t, err)
+	testsupport.WaitUntil(t, "node 4 knows of its removal", func() bool {
+		return len(f.GetNode(4).GetReplication().ListMembers()) == 3
+	})
+
+	_, err = newClient(f.adminURLs[4], ignoredURL).FetchClusterStatus(t.Context())
+	require.ErrorContains(t, err, "node 4 is no longer a member")
+	cluster, err := newClient(f.adminURLs[4], ignoredURL, f.adminURLs[1]).FetchClusterStatus(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, cluster.Node)
+
+	client := newClient(f.adminURLs[4], f.adminURLs[1])
+	recorder := &changeRecorder{RoundTripper: client.HTTPClient.Transport}
+	client.HTTPClient.Transport = recorder
+	_, err = client.AddNode(t.Context(), "4", api.Member{Address: address})
+	require.NoError(t, err)
+	require.Equal(t, f.adminURLs[1]+"/v1/cluster/nodes/4", recorder.urls[0])
+}
+
+// changeRecorder records the URL of each request other than a GET.
+type changeRecorder struct {
+	http.RoundTripper
+	urls []string
+}
+
+func (r *changeRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method != http.MethodGet {
+		r.urls = append(r.urls, request.URL.String())
+	}
+	return r.RoundTripper.RoundTrip(request)
+}
+
 func TestConcurrentDrainsLeaveANode(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 2, admin.Config{})

@@ -32,6 +32,32 @@ func (c *Client) InspectCluster(ctx context.Context) (Cluster, error) {
 	return Call[Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)
 }
 
+// FetchClusterStatus returns the view of the first node that is a member, or else that of the first
+// that answers. It fails if that node has been removed, since it then learns of no leader.
+func (c *Client) FetchClusterStatus(ctx context.Context) (Cluster, error) {
+	cluster, err := c.selectMember(ctx)
+	if err == nil && cluster.isOfRemovedNode() {
+		err = NewError(CodeUnavailable, "node %d is no longer a member, and no member answers at the admin URLs", cluster.Node)
+	}
+	return cluster, err
+}
+
+// selectMember makes later calls begin at a node that has joined the cluster and is still
+// a member, and returns its view. If none answers, it returns the view of another node.
+func (c *Client) selectMember(ctx context.Context) (Cluster, error) {
+	hasVoters := func(shard Shard) bool { return len(shard.Voters) > 0 }
+	for skipped := map[int64]bool{}; ; {
+		cluster, err := c.InspectCluster(ctx)
+		index := c.preferredIndex.Load()
+		if err != nil || skipped[index] || len(c.URLs) == 1 ||
+			!cluster.isOfRemovedNode() && slices.ContainsFunc(cluster.Shards, hasVoters) {
+			return cluster, err
+		}
+		skipped[index] = true
+		c.preferredIndex.Store((index + 1) % int64(len(c.URLs)))
+	}
+}
+
 // inspectThroughMember skips the nodes that know no leader. Such a node may have been
 // removed or never accepted, so its members and shard count say nothing about the cluster.
 func (c *Client) inspectThroughMember(ctx context.Context) (Cluster, error) {
@@ -159,7 +185,10 @@ func (c *Client) changeMember(ctx context.Context, method, idText string, body a
 // retryChange repeats an idempotent request for as long as its error is retryable.
 func (c *Client) retryChange(ctx context.Context, method, path string, body any) error {
 	for {
-		_, err := Call[struct{}](ctx, c, method, path, body)
+		_, err := c.selectMember(ctx)
+		if err == nil {
+			_, err = Call[struct{}](ctx, c, method, path, body)
+		}
 		failure, isResponse := errors.AsType[*Error](err)
 		if !isResponse || !failure.isRetryable() || !waitForNextPoll(ctx) {
 			return err
@@ -171,7 +200,7 @@ func (c *Client) waitForCluster(
 	ctx context.Context, condition string, isSatisfied func(Cluster) bool,
 ) (Cluster, error) {
 	for {
-		cluster, err := c.InspectCluster(ctx)
+		cluster, err := c.selectMember(ctx)
 		if err == nil && isSatisfied(cluster) {
 			return cluster, nil
 		}
@@ -200,6 +229,8 @@ func (c Cluster) findNode(id uint64) SignalingNode {
 	}
 	return SignalingNode{}
 }
+
+func (c Cluster) isOfRemovedNode() bool { return c.findNode(c.Node).ID == 0 }
 
 // isSettled reports whether waiting is over: the cluster is balanced, or cannot be because a member is down.
 func (c Cluster) isSettled() bool {
