@@ -126,3 +126,22 @@ func TestFullNodeRedirectsOnlyWhileTheClusterHasCapacity(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.True(t, isRedirected())
 }
+
+func TestOverloadedNodeRedirectsNoSession(t *testing.T) {
+	f, p := newLoadedFixture(t, minSheddingSocketCount)
+	p.runWindows(overloadWindowCount, fastCommit, slowCommit, slowCommit)
+	f.RecordSocketDemand(firstLeader, minSheddingSocketCount, 3)
+	refused := f.connectPeer()
+	refusal := &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED, Message: "no new sessions"}
+	f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: refused.socket.id, Message: &wire.ServerMessage{Error: refusal}})
+	refused.requireRefused(refusal.Message)
+	require.False(t, refused.getLastMessage().Error.MayTryOtherNodes)
+}
+
+func TestFirstPeerNeedsOneFreeSocketForEachNode(t *testing.T) {
+	for freeCount, expected := range map[uint64]nodewire.Shedding{4: nodewire.Shedding_SHED_FIRST_PEER, 5: nodewire.Shedding_NO_SHEDDING} {
+		f := newFixture(t, Config{MaxSocketCount: 12, NodeCount: 5})
+		f.RecordSocketDemand(firstLeader, 55-freeCount, 5)
+		require.Equal(t, expected, f.connectPeer().socket.identity.Shedding)
+	}
+}
