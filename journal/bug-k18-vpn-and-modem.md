@@ -45,8 +45,30 @@ an uplink that has only inherited the default route of one that is gone. On Linu
 **Cost.** Wi-Fi reads `backup` after Ethernet is unplugged, and still carries everything unless the application has set another uplink to `unmetered`.
 A program that bonds two modems by setting only the second to `unmetered` must now set both.
 
-**Left.** A hotspot, or a phone with another driver, is unmetered in a process that has never seen it as a backup. The drivers' names were not read from a real phone.
-`TestPhoneWithTheDefaultRouteAtStartIsNotUnmetered` shows it, and is expected to fail. Its subnet would identify an iPhone, but other phones' subnets look like any Wi-Fi.
+**Left.** The drivers' names were not read from a real phone.
 
 **Tests.** `TestPhoneStaysABackupAfterWiFiDisappears` in `test/sites`, `TestBackupKeepsItsCostWhenItInheritsTheDefaultRoute`, `TestFirstOfTwoModemsIsAPreferredBackup`,
 `TestModemsAndTetheredPhonesAreRecognizedInSysfs` and `TestPreferredBackupPrecedesOnlyOtherBackups`.
+
+## A hotspot that has the default route at the start (partly fixed)
+
+**How it showed.** A hotspot, or a phone with a generic driver, read `unmetered` in a process that had never seen it as a backup.
+
+**Cause.** Only the device's type, name and driver were read, and those of a hotspot are those of any Wi-Fi.
+
+| Source | What it tells | Used |
+|---|---|---|
+| The subnet | An iPhone and Android up to version 10 assign fixed ones. Later Android versions choose one at random | Yes |
+| `GetNetworkConnectivityHintForInterface` on Windows | The connection's metered flag | Yes |
+| NetworkManager | Its DHCP client finds `ANDROID_METERED` in option 43, but does not add that option to the lease that it exposes. The result is a D-Bus property | No: it needs a D-Bus library, or a child process for each reading |
+| The kernel of Linux | It has no such flag. An Android phone with `cdc_ncm` differs from an Ethernet adapter only by its USB ID | No: it needs a list of all phones |
+| `SIOCGIFEXPENSIVE` on macOS | The interface's expensive flag | No: the request is private, and the public API needs cgo |
+
+**Fix.** A device with one of those subnets, or with that flag, counts as a modem. It becomes a backup and not `metered`, for the reason given under "The modem":
+a sole backup still carries files, and only the application's cost `metered` stops them.
+
+**Cost.** A site whose own network is one of those three subnets reads `backup`. It still carries everything, unless the application has set a modem to `unmetered`.
+
+**Left.** On Linux and macOS, a recent Android phone is unmetered as a hotspot or with a generic driver. No real phone was used, and the Windows code is only compiled.
+
+**Tests.** `TestPhoneWithTheDefaultRouteAtStartIsNotUnmetered`. `TestAndroidPhoneWithAGenericDriverIsNotUnmetered` shows what is left, and is expected to fail.

@@ -17,6 +17,10 @@ var (
 	// internetAddresses are documentation addresses that stand for the Internet in route lookups.
 	// No packet is sent to them.
 	internetAddresses = []netip.Addr{netip.MustParseAddr("198.51.100.254"), netip.MustParseAddr("2001:db8:ffff::1")}
+	// phoneSubnets are those that an iPhone assigns, and Android up to version 10 over USB and Wi-Fi.
+	phoneSubnets = []netip.Prefix{
+		netip.MustParsePrefix("172.20.10.0/28"), netip.MustParsePrefix("192.168.42.0/24"), netip.MustParsePrefix("192.168.43.0/24"),
+	}
 )
 
 // systemRoute is a unicast entry of the system's routing tables.
@@ -37,7 +41,7 @@ type device struct {
 	// addresses carry the length of their subnets.
 	addresses []netip.Prefix
 	routes    []systemRoute
-	// isWWAN is true if the system classifies the device as mobile broadband, or its driver is that of a tethered phone.
+	// isWWAN is true if the system classifies the device as mobile broadband or metered, or its driver is that of a tethered phone.
 	isWWAN bool
 }
 
@@ -110,7 +114,8 @@ func (d device) isVPN() bool {
 }
 
 func (d device) isModem() bool {
-	return d.isWWAN || d.hasNamePrefix("ww", "rmnet", "ccmni", "pdp_ip")
+	isOfPhone := func(address netip.Prefix) bool { return slices.Contains(phoneSubnets, address.Masked()) }
+	return d.isWWAN || d.hasNamePrefix("ww", "rmnet", "ccmni", "pdp_ip") || slices.ContainsFunc(d.addresses, isOfPhone)
 }
 
 func (d device) hasNamePrefix(prefixes ...string) bool {

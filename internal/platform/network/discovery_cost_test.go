@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -61,16 +60,16 @@ func TestBackupKeepsItsCostWhenItInheritsTheDefaultRoute(t *testing.T) {
 	}
 }
 
-// An iPhone assigns the subnet 172.20.10.0/28, both as a hotspot and over USB with a generic driver such as cdc_ncm.
 func TestPhoneWithTheDefaultRouteAtStartIsNotUnmetered(t *testing.T) {
-	for _, name := range []string{"wlan0", "usb0"} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, "the phone counts as unmetered")
-			phone := buildDevice(name, "172.20.10.2/28", "0.0.0.0/0", 600)
-			uplinks := rankUplinks([]device{phone}, parseAddresses("172.20.10.2"))
+	for address, expected := range map[string]string{
+		"172.20.10.2/28": "backup true", "192.168.42.57/24": "backup true", "192.168.43.201/24": "backup true",
+		"172.20.10.2/24": "unmetered false", "172.20.10.18/28": "unmetered false", "192.168.43.201/16": "unmetered false",
+	} {
+		for _, name := range []string{"wlan0", "usb0"} {
+			uplinks := rankUplinks([]device{buildDevice(name, address, "0.0.0.0/0", 600)}, nil)
 			backupHistory{}.retainCosts(uplinks)
-			require.NotEqual(t, wire.CostUnmetered, uplinks[0].Cost, "the phone counts as unmetered")
-		})
+			require.Equal(t, name+" "+expected, formatCosts(uplinks), address)
+		}
 	}
 }
 

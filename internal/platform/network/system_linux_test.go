@@ -5,6 +5,9 @@ import (
 	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestModemsAndTetheredPhonesAreRecognizedInSysfs(t *testing.T) {
@@ -24,4 +27,15 @@ func TestModemsAndTetheredPhonesAreRecognizedInSysfs(t *testing.T) {
 		}
 		require.Equal(t, test.expected, hasWWANProperties(directory), test.driver)
 	}
+}
+
+// A recent Android phone assigns a random subnet, and tethers with the driver of many Ethernet adapters.
+func TestAndroidPhoneWithAGenericDriverIsNotUnmetered(t *testing.T) {
+	knownissue.ExpectFailure(t, "the phone counts as unmetered")
+	phone := buildDevice("usb0", "192.168.117.23/24", "0.0.0.0/0", 100)
+	phone.isWWAN = hasWWANProperties(fstest.MapFS{
+		"uevent":        {Data: []byte("INTERFACE=usb0\nIFINDEX=4\n")},
+		"device/uevent": {Data: []byte("DEVTYPE=usb_interface\nDRIVER=cdc_ncm\nPRODUCT=18d1/4eeb/510\n")},
+	})
+	require.NotEqual(t, wire.CostUnmetered, rankUplinks([]device{phone}, nil)[0].Cost, "the phone counts as unmetered")
 }

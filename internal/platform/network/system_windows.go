@@ -15,7 +15,27 @@ func isWWANDevice(device net.Interface) bool {
 	// The IANA interface types wwanPP and wwanPP2.
 	const type3GPP, type3GPP2 = 243, 244
 	row := windows.MibIfRow{Index: uint32(device.Index)}
-	return windows.GetIfEntry(&row) == nil && (row.Type == type3GPP || row.Type == type3GPP2)
+	return windows.GetIfEntry(&row) == nil && (row.Type == type3GPP || row.Type == type3GPP2) || hasMeteredHint(device)
+}
+
+// connectivityHintProcedure exists since Windows 10, version 2004.
+var connectivityHintProcedure = windows.NewLazySystemDLL("iphlpapi.dll").NewProc("GetNetworkConnectivityHintForInterface")
+
+// hasMeteredHint reports whether the user or the system has marked the connection of device as metered.
+func hasMeteredHint(device net.Interface) bool {
+	// The values of NL_NETWORK_CONNECTIVITY_COST_HINT for a data cap, and for a charge by volume.
+	const costFixed, costVariable = 2, 3
+	if connectivityHintProcedure.Find() != nil {
+		return false
+	}
+	// hint is an NL_NETWORK_CONNECTIVITY_HINT.
+	var hint struct {
+		_    int32
+		cost int32
+		_    [3]bool
+	}
+	status, _, _ := connectivityHintProcedure.Call(uintptr(device.Index), uintptr(unsafe.Pointer(&hint)))
+	return status == 0 && (hint.cost == costFixed || hint.cost == costVariable)
 }
 
 func listRoutes() ([]systemRoute, error) {
