@@ -12,4 +12,6 @@ mute.
 **Fix.** The pace is also measured by bursts: a pause about as long as the preceding burst shows that the application waited
 for its device. Only the first burst after the unmute is dropped.
 
+**Cost.** The first burst after an unmute is still dropped. The clock keeps one more duration, and no format changes.
+
 **Test.** `TestAudioClockFollowsAGapFromTheSecondCaptureBuffer` in `internal/peer/native`.

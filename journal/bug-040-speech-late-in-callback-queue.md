@@ -10,4 +10,6 @@ with no audio reason.
 **Fix.** Commit 1f9b73e had already added the time in that queue to the delay. Both of the tester's reproductions pass with
 it.
 
+**Cost.** An application whose callback falls behind now sees `audio_late`.
+
 **Test.** `TestListenerIsToldOfTheDelayOfItsOwnCallback` in `client`.

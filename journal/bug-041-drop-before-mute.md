@@ -15,4 +15,6 @@ The new test also lost speech without any fault. The source's rate is a mean ove
 and a route that was idle paced the speech at three times that. With a bound of 300 ms, the first syllable expired. That pace
 now assumes a source of at least 12 kbit/s.
 
+**Cost.** One new field in the heartbeat, which takes a few bytes while it is set and which an earlier release ignores. The higher pace can briefly exceed a very narrow link; that was not measured.
+
 **Test.** `TestSpeechThatIsDroppedBeforeAMuteIsReportedAtOnce` in `internal/harness/simulation`.

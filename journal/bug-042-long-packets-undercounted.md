@@ -8,4 +8,6 @@
 
 **Fix.** It takes the duration from the median of the last three steps between timestamps.
 
+**Cost.** The listener keeps three steps. Until two have arrived, a packet still counts as 20 ms.
+
 **Test.** `TestDroppedPacketsCountWithTheirDuration` in `internal/harness/simulation`.

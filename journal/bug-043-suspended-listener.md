@@ -9,4 +9,6 @@
 **Fix.** Commit 1f9b73e had already made a changed audio reason due like any other reason. The tester's reproduction passes
 with it.
 
+**Cost.** A change of the audio reason can be one more status event.
+
 **Test.** `TestListenerIsToldTheDelayOfABacklogAfterItsProcessWasPaused` in `internal/harness/simulation`.

@@ -11,4 +11,6 @@ instance got 260 of 300 messages again.
 next one. It still delivers them if nobody would send them again: after a leave or the session's end, if the sender has
 closed, or if it has no receipts.
 
+**Cost.** Each reliable message takes the session's mutex once more; that was not measured. A skipped message is delivered only if another instance starts.
+
 **Test.** `TestCloseLeavesWaitingMessagesToTheNextInstance` in `client`.

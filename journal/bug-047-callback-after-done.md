@@ -9,4 +9,6 @@
 
 **Fix.** A stopped engine adopts no grant.
 
+**Cost.** None.
+
 **Test.** `TestDecoderThatReturnsAfterCloseCausesNoCallback` in `internal/harness/simulation`.

@@ -8,4 +8,6 @@
 
 **Fix.** It counts as idle only once the registry's transfers have arrived.
 
+**Cost.** A `receive` that is stopped before the cluster has answered fails, even if no file is missing.
+
 **Test.** `TestReceiveThatIsInterruptedBeforeTheClusterAnswersFails`.

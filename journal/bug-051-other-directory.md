@@ -9,4 +9,6 @@
 **Fix.** The state lists only the files of its own store as published. `receive` reports any other completed file as failed,
 unless its directory has that content under that path. It sees only the newest 8 KiB of records.
 
+**Cost.** `receive` reads and hashes the file at the path of each reported completion that its store does not list. That time was not measured.
+
 **Test.** `TestReceiveClaimsNoFileOfAnotherDirectory`.

@@ -9,4 +9,6 @@ minutes and reported `failed`.
 
 **Fix.** An absent directory is accepted once the name record proves the publication.
 
+**Cost.** The directory is not synced under its new name, so the rename by the user is only as durable as the system makes it.
+
 **Test.** `TestPublishCanBeRepeatedAfterTheDirectoryWasMoved`.

@@ -8,4 +8,6 @@
 
 **Fix.** It compares them with its state's completions also in an ended session, and fails only if one is missing.
 
+**Cost.** The rerun reads and hashes its files before it answers, where it used to fail at once.
+
 **Test.** `TestSendInAnEndedSessionSucceedsOnlyForDeliveredFiles`.

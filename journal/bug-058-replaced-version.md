@@ -10,4 +10,6 @@
 **Fix.** The state keeps an interrupted transfer that did not complete until another of its source ends. It keeps the newest
 2,048, which is one whole batch.
 
+**Cost.** The state has one new field, with up to 2,048 descriptions of files and their paths, which each save writes. That time was not measured.
+
 **Test.** `TestNewVersionReplacesATransferThatFailedInAnInterruptedRun`.

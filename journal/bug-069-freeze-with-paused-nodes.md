@@ -4,3 +4,5 @@ An independent model tester paused all nodes of bfc521f for 4 s while a freeze's
 
 The changes in [freeze-reports.md](freeze-reports.md#dates-crashes-and-sleep) had already fixed it: pongs carry the cluster's time, for 7 bytes each, and the report states its
 departure. `TestFreezeIsDatedByItsDepartureFromThePeer` now has this trigger.
+
+**Cost.** Those 7 bytes in each pong. This bug needed no further change.

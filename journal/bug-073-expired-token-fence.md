@@ -10,4 +10,6 @@ without a responsive node. Every socket counted as responsive from its opening u
 
 **Fix.** A node counts only once it has answered without a refusal.
 
+**Cost.** A peer whose token is refused accepts a grant as far ahead as one that reaches no node, so its fence against a false copy is as wide.
+
 **Test.** `TestPeerWhoseTokenIsRefusedKeepsHealing` in `internal/harness/simulation`.

@@ -9,4 +9,6 @@ working assigned voters with half of all that would remain.
 
 **Fix.** That comparison counts every working voter that remains. A majority of the assigned nodes must still work.
 
+**Cost.** A removal can now complete while a region is down, and the shard then has one working voter fewer. A working majority of the remaining voters is still required.
+
 **Test.** `TestRemovalsCompleteWhileARegionIsDown`.

@@ -15,4 +15,6 @@ device of each source's directory, and waits if the nearest existing parent is o
 One of the two reproductions still failed, because it mounted the second disk outside the sender's mount namespace. It passes once the disk
 is also mounted there, and that copy still fails at bfc521f.
 
+**Cost.** A source that is really deleted after a failed read fails only at the disk timeout, not at once. Each offer and each opening takes a `stat` of the source's directory; that was not measured.
+
 **Test.** `TestSourceIsReopenedAfterItsDiskIsReconnected`.

@@ -10,4 +10,6 @@ froze it for 10 to 13 s.
 **Fix.** A new instance of the other peer resets the backoff, as one of the expert always did. The shard leader's own limit
 and admission still bound a crash loop.
 
+**Cost.** A field peer in a crash loop makes the expert ask for relay paths without backoff, within those limits.
+
 **Test.** `TestRelayedCallGetsItsStandbyAfterRepeatedRestarts` in `internal/harness/simulation`.

@@ -10,4 +10,6 @@ and the engine assumes positive ones.
 **Fix.** If the first reading is negative or above ten years, `Connect` counts from it, for the engine and the transport
 alike.
 
+**Cost.** One subtraction for each reading of such a clock.
+
 **Test.** `TestClockMayHaveAnyOrigin` in `client`.

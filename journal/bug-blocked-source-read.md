@@ -14,5 +14,7 @@ driver frees its slot after 1 s, and abandons it once the engine has stopped. A 
 The check of a source at completion blocked the outcome and `Close` in the same way. It hashes up to 2 GiB, so its timeout of 30 s counts from its last read.
 A change behind so long a block goes unreported. `Close` abandons the check after 1 s and reports nothing, so that the next instance can still find a change.
 
+**Cost.** A read that never returns keeps its goroutine and its buffer until the process ends. A source that blocks for over 10 minutes fails although it might have returned.
+
 **Tests.** `TestBlockedSourceHoldsBackNeitherOtherFilesNorDone`, `TestReadThatNeverReturnsFailsTheTransfer`, `TestCloseDoesNotWaitForASourceThatBlocksAtCompletion`,
 `TestBlockedSourceDelaysTheOutcomeOnlyUntilTheTimeout`, `TestSlowSourceIsCheckedToItsEnd`, `TestCloseLeavesABlockedCheckToTheNextInstance`.

@@ -8,4 +8,6 @@
 
 **Fix.** They post the action at once unless the import is still being recorded. The file has then not been offered.
 
+**Cost.** None.
+
 **Test.** "a cancellation that is not awaited precedes the close that follows it" in `web/test/browser/offline-storage.test.ts`.

@@ -8,4 +8,6 @@
 
 **Fix.** Loading the configuration calls both. Host names are still resolved only by a start.
 
+**Cost.** A script that ran `--check` on such settings now fails. The validation runs twice at a start.
+
 **Test.** `TestCheckRefusesWhatAStartRefuses`.

@@ -8,4 +8,6 @@
 
 **Fix.** `send` waits for another transfer to end, and offers the file again.
 
+**Cost.** That file and those after it are offered only once another transfer has ended.
+
 **Test.** `TestSendWaitsWhileEarlierTransfersFillTheLimit`.

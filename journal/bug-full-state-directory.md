@@ -8,4 +8,6 @@
 
 **Fix.** It waits for the end regardless, and prints an unsaved state as a warning.
 
+**Cost.** Exit code 0 no longer implies a saved state. A later run that finds the transfers neither there nor in the registry sends the files again.
+
 **Test.** `TestSendSucceedsAlthoughItsStateCannotBeSaved`.

@@ -8,4 +8,6 @@
 
 **Fix.** A tab that has run the call announces no refusal. The first tab keeps its **Continue here** button.
 
+**Cost.** After such a refusal no tab continues the call until the user presses that button.
+
 **Test.** `web/test/unit/tab-takeover.test.ts`.

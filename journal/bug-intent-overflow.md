@@ -11,4 +11,6 @@ closed for an oversized message, also after a restart.
 transfer, so a list that exceeds the number of possible unfinished ones is also cut down to those. That repairs an affected
 store too. Rebuilding the intent no longer takes quadratic time in the pending actions.
 
+**Cost.** Cutting a list down searches the unfinished transfers once for each entry. It happens only above the limit, and its time was not measured.
+
 **Test.** `TestChoicesAboutEndedTransfersDoNotAccumulate` in `internal/harness/simulation`.

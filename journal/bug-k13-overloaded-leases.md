@@ -18,6 +18,8 @@ In a repetition beside other work, bfc521f collapsed first, with 45 elections ag
 **Fixed: `degraded`.** A report that was read after its lease counted for nothing, so after 15 s of such reports a working call was `degraded`, with a commit and a webhook.
 Those 15 s now count from when the last healthy reports were sent. `TestCallWithLateReportsIsDegradedOnlyAfterTheyStop` shows it, and that a dead call is `degraded` as early as before.
 
+**Cost.** The fix compares the two last reports once more whenever a lease has expired; that was not measured. It changes no format.
+
 **No fix is possible for the lease.** Take a node that reads its input 7 s late. In one execution the call works, and in the other both peers lost power 6 s ago.
 The node has read the same messages in both, and must not show the second as healthy. So it shows both as `recovering`. `TestCallWithLateReportsStaysHealthy` is expected to fail.
 

@@ -9,4 +9,6 @@
 **Fix.** The repetition of a call with a large result is answered as a read. Accepting the late result at the caller instead would have left a valid nonce behind,
 with which a delayed copy could take effect after the answer.
 
+**Cost.** The leader keeps the ID of each call with a large result for at least 5 s longer, and confirms its leadership for each repetition.
+
 **Test.** `TestRepeatedWriteGetsNoNonceThatCouldOvertakeItsLargeResult`.

@@ -8,4 +8,6 @@
 
 **Fix.** The metadata must match too. Otherwise the file is sent again.
 
+**Cost.** A change of only the metadata transfers the whole file again.
+
 **Test.** `TestSendRepeatsAFileWithNewMetadata`.

@@ -8,4 +8,6 @@
 
 **Fix.** The leader compares it before it serves any instance but the current one.
 
+**Cost.** One comparison for each forwarded message.
+
 **Test.** `TestTokenOfAnEarlierSessionDoesNotReadItsEndedSuccessor`.

@@ -8,4 +8,6 @@
 
 **Fix.** Both render at the first change, and then at most every 200 ms.
 
+**Cost.** A row can show a change up to 200 ms late.
+
 **Test.** `web/test/unit/throttle.test.ts`.

@@ -10,6 +10,8 @@
 | A full node refused the new device of a joined session | The gateway took every hello without `session_known` for a new session | Within half of the reserve, the leader decides | `TestNewDeviceOfAJoinedSessionUsesTheReserveOfAFullNode` |
 | A relay path could not follow a new address after a leader change | The expert's description was acknowledged although the commit of its ICE credentials was lost | The leader holds the acknowledgement until the commit, so the expert repeats the description. A copy at the gateway would be lost with that node | `TestDescriptionIsUnacknowledgedUntilItsCredentialsAreCommitted` |
 
+**Cost.** A request to drain a relay waits for its report, at most 5 s. A description with new ICE credentials is acknowledged one commit later, and a full node forwards more hellos to the leaders. None of this was measured.
+
 ## Not changed (open)
 
 - A middlebox that resets a socket and then blocks the peer makes it `absent` rather than `degraded`. The kernel of a killed process with unread input sends the same reset.

@@ -9,4 +9,6 @@
 **Fix.** The probes answer from the beginning, and other requests wait for the start. A signal abandons a start that is still blocked 5 s
 later.
 
+**Cost.** A start that is only slow is also abandoned 5 s after a signal.
+
 **Test.** `TestProbesAnswerWhileTheLogCannotBeOpened` and `TestNodeStopsWhileItsLogCannotBeOpened`.

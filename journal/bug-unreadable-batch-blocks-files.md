@@ -9,4 +9,6 @@ minutes.
 
 **Fix.** A transfer whose reads fail or hang uses neither. It retries one chunk, and at most two such retries run at once.
 
+**Cost.** Failing sources take turns at their retries, so one that is readable again can wait behind the others. That delay was not measured.
+
 **Test.** `TestUnreadableSourcesHoldBackNoOtherAndFailTogether`.

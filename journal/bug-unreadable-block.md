@@ -9,4 +9,6 @@
 **Fix.** A chunk whose read fails with `EIO` counts as missing. In a verified file the read is still retried, because no sender repeats its
 chunks, and a passing fault would then fail it. An unreadable block of chunk digests still stops the file.
 
+**Cost.** After a passing `EIO`, an intact chunk is sent again.
+
 **Test.** `TestUnreadableChunkIsMissingUnlessTheFileIsVerified`.

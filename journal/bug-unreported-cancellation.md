@@ -9,4 +9,6 @@ cancelled file, and none had reported the cancellation.
 
 **Fix.** The callback prints every new cancellation. One that the previous run had not released counts as new.
 
+**Cost.** A run can print the cancellation of a file that it was not given, and two runs can print the same one if the first is killed.
+
 **Test.** `TestSendOfAnotherFileReportsACancellation`.
