@@ -30,8 +30,7 @@ func runOnTwoDevices(script func(sim *simulator, s *session, openDevice func(ind
 }
 
 func (p *peer) setMutedAndPaused(value bool) {
-	p.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_MUTE}, value)
-	p.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, value)
+	p.getNewestInstance().setMutedAndPaused(value)
 	p.session.simulator.RunFor(time.Second)
 }
 

@@ -8,111 +8,164 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/conversation"
-	"github.com/galewright/galewright/internal/harness/linkmodel"
+	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// runHandover gives p a new address while its link holds all packets for duration.
-func (p *peer) runHandover(duration time.Duration) {
-	target := p.uplinks[0]
-	target.generation++
-	for _, held := range []*link{target.up, target.down} {
-		held.ChangeProperties(func(properties *linkmodel.Properties) { properties.Rate = 0 })
-		defer held.updateRate()
+func (i *instance) setMutedAndPaused(value bool) {
+	i.applyAction(choiceKey{setting: wire.Setting_MUTE}, value)
+	i.applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, value)
+}
+
+// openOnDisk starts an instance on disk, and leaves the earlier ones running.
+func (p *peer) openOnDisk(disk *memoryfs.Disk) *instance {
+	p.disks = append(p.disks, disk)
+	p.startInstance()
+	return p.getNewestInstance()
+}
+
+// checkSilence supplies speech to the newest instance of p for duration, and requires that
+// the other peer receives none of it, and that the field peer sends no picture that is shown.
+func (p *peer) checkSilence(t *testing.T, duration time.Duration) {
+	t.Helper()
+	const packetDuration = 20 * time.Millisecond
+	s, speaker := p.session, p.getNewestInstance()
+	pictureCount := len(s.pictures)
+	for range duration / packetDuration {
+		speaker.handleEvent(func(now time.Duration) {
+			speaker.engine.SendAudio(now, wire.AudioPacket{CapturedAt: now, Payload: []byte{0}}, now)
+		})
+		s.simulator.RunFor(packetDuration)
 	}
-	// A new address of the interface, unlike one of the NAT, replaces the local routes. Their first checks are held too.
-	p.getOtherPeer().uplinks[0].filtersPackets = false
-	for _, open := range p.session.paths {
-		if open.instance.peer != p || open.isClosed {
-			continue
-		}
-		for _, replaced := range open.routes {
-			open.postCallback(func() { open.handler.RouteClosed(replaced.id) })
-		}
-		open.routes = nil
-		open.searchUntilOpen(minSearchInterval)
-	}
-	p.session.simulator.RunFor(duration)
+	assert.Zero(t, p.getOtherPeer().getNewestInstance().expectedAudioCount, "speech was played")
+	assert.Equal(t, pictureCount, len(s.pictures), "pictures were shown")
+	local := speaker.settings.Local
+	assert.True(t, local.Muted && local.VideoPaused && local.Generation > 1, "the choices are %v", local)
 }
 
-// hasStatus reports whether both peers show expected.
-func (s *session) hasStatus(expected wire.Status) bool {
-	return s.field.getNewestInstance().status.Status == expected && s.expert.getNewestInstance().status.Status == expected
-}
+func TestUncommittedMuteBindsADeviceThatRegistersFirst(t *testing.T) {
+	for _, role := range []wire.Role{wire.Role_FIELD, wire.Role_EXPERT} {
+		for _, hasOlderUnmute := range []bool{true, false} {
+			for _, listenerDelay := range []time.Duration{0, 8 * time.Second} {
+				t.Run(fmt.Sprintf("%v,unmute=%t,delay=%v", role, hasOlderUnmute, listenerDelay), func(t *testing.T) {
+					runWithoutMajority(role, 0, func(s *session, user *peer, first *instance, restoreMajority func()) {
+						sim, listener := s.simulator, user.getOtherPeer().getNewestInstance()
+						if hasOlderUnmute {
+							user.setMutedAndPaused(true)
+							user.setMutedAndPaused(false)
+						}
+						first.isUploadBlocked, listener.isSignalingBlocked = true, true
+						first.setMutedAndPaused(true)
+						sim.RunFor(time.Second)
+						restoreMajority()
+						sim.Schedule(listenerDelay, func() { listener.isSignalingBlocked = false })
+						user.checkSilence(t, 40*time.Second)
+						assert.True(t, sim.cluster.readSession(s.id).GetPeer(role).Intent.GetMuted(), "the mute is committed")
 
-// checkBlackoutDeadlines cuts the field peer's links, and requires both deadlines of both peers.
-func (s *session) checkBlackoutDeadlines(t *testing.T) {
-	defer s.field.impairLinks(bothDirections, blackout)()
-	// The packets that are already under way still arrive.
-	s.simulator.RunFor(s.field.uplinks[0].getDelay() + s.expert.uplinks[0].getDelay() + recoveryStartDeadline)
-	s.checkStatuses(t, wire.Status_RECOVERING)
-	s.simulator.RunFor(degradedDeadline - recoveryStartDeadline)
-	s.checkStatuses(t, wire.Status_DEGRADED)
-}
-
-func TestHeldPacketsDoNotExtendTheDeadlines(t *testing.T) {
-	for _, hasFile := range []bool{false, true} {
-		for _, holdDuration := range []time.Duration{3 * time.Second, 12 * time.Second, 25 * time.Second} {
-			t.Run(fmt.Sprintf("file %t, hold %v", hasFile, holdDuration), func(t *testing.T) {
-				chosen := newSessionConfig(15*time.Millisecond, 5*time.Millisecond)
-				chosen.isVideoDisabled = true
-				runConfiguredSession(t, chosen, func(sim *simulator, s *session) {
-					if sim.RunFor(joinDuration); hasFile {
-						s.field.getNewestInstance().sendFile(30 * chunkSize)
-					}
-					sim.RunFor(2 * time.Second)
-					s.field.runHandover(holdDuration)
-					require.True(t, sim.RunUntil(10*time.Second, func() bool { return s.hasStatus(wire.Status_HEALTHY) }))
-					sim.RunFor(time.Second)
-					s.checkBlackoutDeadlines(t)
+						user.setMutedAndPaused(false)
+						sim.RunFor(5 * time.Second)
+						assert.False(t, listener.settings.Remote.Muted || listener.settings.Remote.VideoPaused)
+					})
 				})
+			}
+		}
+	}
+}
+
+func TestMuteWithoutSignalingBindsADeviceThatOpensAfterACrash(t *testing.T) {
+	runOnTwoDevices(func(sim *simulator, s *session, _ func(int)) {
+		s.field.setMutedAndPaused(false)
+		s.field.getNewestInstance().isUploadBlocked = true
+		s.field.setMutedAndPaused(true)
+		s.field.crashDevice(true)
+		sim.RunFor(30 * time.Second)
+		s.field.openOnDisk(memoryfs.New(sim.Random))
+		s.field.checkSilence(t, joinDuration)
+	})
+}
+
+func TestCopiedMuteBindsAThirdDevice(t *testing.T) {
+	runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, restoreMajority func()) {
+		user.setMutedAndPaused(true)
+		s.checkFirstDevice(t, first, true)
+		user.getNewestInstance().killProcess(true)
+		first.isUploadBlocked = true
+		user.openOnDisk(memoryfs.New(s.simulator.Random))
+		restoreMajority()
+		user.checkSilence(t, 30*time.Second)
+	})
+}
+
+func TestMuteOnTheFirstDeviceYieldsToALaterUnmuteOnTheSecond(t *testing.T) {
+	for _, commitsFirst := range []bool{true, false} {
+		for _, restarts := range []bool{true, false} {
+			runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, restoreMajority func()) {
+				first.setMutedAndPaused(true)
+				s.simulator.RunFor(2 * time.Second)
+				if user.setMutedAndPaused(false); restarts {
+					user.getNewestInstance().killProcess(true)
+					user.startInstance()
+				}
+				second := user.getNewestInstance()
+				first.isUploadBlocked, second.isUploadBlocked = !commitsFirst, commitsFirst
+				restoreMajority()
+				s.simulator.RunFor(20 * time.Second)
+				require.Equal(t, commitsFirst, s.simulator.cluster.readSession(s.id).GetPeer(wire.Role_FIELD).Intent.GetMuted())
+				second.isUploadBlocked = false
+				s.simulator.RunFor(20 * time.Second)
+				s.checkMutedAndPaused(t, false)
 			})
 		}
 	}
 }
 
-func TestLongRoundTripDoesNotExtendTheDeadlinesOfABlackout(t *testing.T) {
-	for _, delay := range []time.Duration{330 * time.Millisecond, 500 * time.Millisecond} {
-		chosen := newSessionConfig(delay, delay)
-		chosen.isVideoDisabled = true
-		runConfiguredSession(t, chosen, func(sim *simulator, s *session) {
-			sim.RunFor(30 * time.Second)
-			assert.False(t, sim.RunUntil(time.Minute, func() bool { return !s.hasStatus(wire.Status_HEALTHY) }), "a false stall")
-			s.checkBlackoutDeadlines(t)
+func TestDelayedCopyOfAMuteYieldsToTheUnmuteThatFollowedIt(t *testing.T) {
+	for _, commitsFirst := range []bool{true, false} {
+		runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, restoreMajority func()) {
+			sim, second := s.simulator, user.getNewestInstance()
+			s.expert.getNewestInstance().isSignalingBlocked = true
+			first.deviceChoicesDelay = 5 * time.Second
+			user.setMutedAndPaused(true)
+			sim.RunFor(time.Second)
+			second.isUploadBlocked = true
+			user.setMutedAndPaused(false)
+			sim.RunFor(10 * time.Second)
+			s.checkFirstDevice(t, first, true)
+			s.expert.getNewestInstance().isSignalingBlocked, first.deviceChoicesDelay, first.isUploadBlocked = false, 0, !commitsFirst
+			restoreMajority()
+			sim.RunFor(40 * time.Second)
+			require.Equal(t, commitsFirst, sim.cluster.readSession(s.id).GetPeer(wire.Role_FIELD).Intent.GetMuted())
+			second.isUploadBlocked = false
+			sim.RunFor(20 * time.Second)
+			s.checkMutedAndPaused(t, false)
 		})
 	}
 }
 
-func TestSpeechThatAHandoverHeldIsReportedLate(t *testing.T) {
-	for phase := range time.Duration(8) {
-		chosen := newSessionConfig(150*time.Millisecond, 5*time.Millisecond)
-		chosen.speech.Format = conversation.DefaultFormat
-		runConfiguredSession(t, chosen, func(sim *simulator, s *session) {
-			sim.RunFor(3*joinDuration + phase*270*time.Millisecond)
-			listener := s.field.getNewestInstance()
-			s.field.runHandover(900 * time.Millisecond)
-			var maxAge time.Duration
-			heardAt, isReported := listener.speech.newestCapturedAt, false
-			sim.RunUntil(3*time.Second, func() bool {
-				if listener.speech.newestCapturedAt != heardAt {
-					heardAt = listener.speech.newestCapturedAt
-					maxAge = max(maxAge, sim.Now()-heardAt)
-				}
-				isReported = listener.status.AudioReason == wire.Reason_AUDIO_LATE
-				return isReported
-			})
-			assert.True(t, isReported, "speech was %v late", maxAge)
+func TestStoredCopyOfAMuteAppliesUntilItsDeviceHasCommitted(t *testing.T) {
+	for _, hasCommitted := range []bool{true, false} {
+		runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, restoreMajority func()) {
+			sim, firstDisk := s.simulator, user.disks[0]
+			user.setMutedAndPaused(true)
+			s.checkFirstDevice(t, first, true)
+			if first.killProcess(true); !hasCommitted {
+				// The mute is lost with the second device and the expert's instance, and a third device commits.
+				user.crashDevice(false)
+				s.expert.crashDevice(false)
+				s.expert.startInstance()
+				user.openOnDisk(memoryfs.New(sim.Random))
+			}
+			restoreMajority()
+			sim.RunFor(20 * time.Second)
+			if hasCommitted {
+				user.setMutedAndPaused(false)
+			} else {
+				user.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, true)
+			}
+			sim.RunFor(2 * time.Second)
+			user.crashDevice(false)
+			user.openOnDisk(firstDisk)
+			s.checkMutedAndPaused(t, !hasCommitted)
 		})
 	}
-}
-
-func TestResumeDuringABlackoutDoesNotExtendTheDeadlines(t *testing.T) {
-	runCellularSession(t, func(sim *simulator, s *session) {
-		expert, pause := s.expert.getNewestInstance(), choiceKey{setting: wire.Setting_PAUSE_VIDEO}
-		expert.applyAction(pause, true)
-		sim.RunFor(3 * time.Second)
-		sim.Schedule(1400*time.Millisecond, func() { expert.applyAction(pause, false) })
-		s.checkBlackoutDeadlines(t)
-	})
 }

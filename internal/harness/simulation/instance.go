@@ -42,6 +42,8 @@ type instance struct {
 	isSignalingBlocked bool
 	// isUploadBlocked drops what this instance sends to the nodes.
 	isUploadBlocked bool
+	// deviceChoicesDelay holds back the messages with another device's choices that the nodes send to this instance.
+	deviceChoicesDelay time.Duration
 	// receivedVersion is that of the newest update from the registry.
 	receivedVersion uint64
 	paths           map[wire.PathID]transport.Path

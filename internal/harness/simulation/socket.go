@@ -174,6 +174,12 @@ func (s *socket) Send(payload []byte) {
 			s.record.RecordReceived(payload)
 			i.observeMessage(message)
 		}
+		if message.DeviceChoices != nil && i.deviceChoicesDelay > 0 {
+			i.simulator.Schedule(i.deviceChoicesDelay, func() {
+				i.handleEvent(func(now time.Duration) { i.engine.HandleMessage(now, s.id, message) })
+			})
+			return
+		}
 		i.engine.HandleMessage(now, s.id, message)
 	})
 }

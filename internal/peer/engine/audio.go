@@ -37,7 +37,7 @@ func (e *Engine) HandleAudioOverflow() { e.playout.HandleDroppedPackets(e.now, 1
 func (e *Engine) deliverAudio(work dataplane.Output) {
 	// A repaired stream has nothing from a mute, and its backlog can overtake the unmute that preceded it.
 	isMuted := e.intents.GetRemote().GetMuted() && !e.plane.GetRemoteFeatures().Has(wire.FeatureSpeechRepair)
-	if isMuted || e.lifecycle != running {
+	if isMuted || e.handover.isUnanswered(wire.Setting_MUTE) || e.lifecycle != running {
 		return
 	}
 	droppedCount := work.SkippedAudioCount

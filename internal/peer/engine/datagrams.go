@@ -47,6 +47,7 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 		if choices := message.Heartbeat.GetDeviceChoices(); choices.GetRole() == e.config.Role {
 			e.handleDeviceChoices(choices)
 		}
+		e.handleUncommittedChoices(message.Heartbeat.GetUncommittedChoices())
 	}
 	if !isNewest || message.Heartbeat == nil {
 		return
@@ -61,6 +62,7 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	if isAnswer {
 		// Probes of idle routes carry heartbeats too, so the best route names the path.
 		e.monitor.RecordHeartbeatAnswer(e.now, cmp.Or(e.delivery.Route.Path, path))
+		e.confirmHandover()
 	}
 	e.plane.HandleSpeechFloor(message.Heartbeat.SpeechFloor)
 	e.speakers.isRemoteStalled = message.Heartbeat.SpeakerStalled
@@ -102,10 +104,20 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures | e.driverFeatures)}
 	e.authority.FillControl(&message)
 	message.Probe = e.control.BuildProbe(now)
+	if heartbeat.UncommittedChoices = e.buildHandover(now); heartbeat.UncommittedChoices != nil && message.SizeVT() > wire.MaxControlSize {
+		// The new instance sends speech from its first control on, and has its grant from the registry.
+		message.Grant = nil
+	}
 	if heartbeat.DeviceChoices = e.buildForwardedChoices(now); message.SizeVT() > wire.MaxControlSize {
 		heartbeat.DeviceChoices = nil
 	}
 	e.intents.FillHeartbeat(&heartbeat, wire.MaxControlSize-message.SizeVT(), e.plane.GetRemoteFeatures())
+	if heartbeat.UncommittedChoices == nil {
+		heartbeat.UncommittedChoices = e.buildUncommittedChoices(now)
+	}
+	if message.SizeVT() > wire.MaxControlSize {
+		heartbeat.UncommittedChoices = nil
+	}
 	return e.control.EncodeControl(&message)
 }
 

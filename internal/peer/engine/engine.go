@@ -56,6 +56,7 @@ type Engine struct {
 	outcomes    outcomeState
 	inherited   inheritedState
 	otherDevice otherDeviceState
+	handover    handoverState
 	control     control.Exchange
 	publisher   status.Publisher
 	// remoteInstance is the newest that the other peer has registered, or nil.
@@ -174,6 +175,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	engine.channel.AddNodeURLs(state.NodeUrls)
 	engine.channel.SetFirstNode(config.FirstNodeURL)
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
+	engine.initializeChoiceTimes()
 	engine.applyIntents()
 	for _, outgoing := range state.OutgoingFiles {
 		if err := engine.startOutgoing(outgoing, engine.plane.GetTransfers().ResumeFile); err != nil {

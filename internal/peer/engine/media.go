@@ -171,7 +171,7 @@ func (e *Engine) LeavesMessagesToNextInstance() bool {
 // deliverMedia passes on what the users' choices allow.
 func (e *Engine) deliverMedia(work dataplane.Output) {
 	for _, frame := range work.Frames {
-		if e.config.Role == wire.Role_EXPERT && e.intents.IsVideoEnabled() &&
+		if e.config.Role == wire.Role_EXPERT && e.intents.IsVideoEnabled() && !e.handover.isUnanswered(wire.Setting_PAUSE_VIDEO) &&
 			e.sink.AdmitFrame(e.now, e.control.PeekAge(e.now, frame.CapturedAt), frame.Keyframe) {
 			e.sink.RecordReceivedFrame(e.now)
 			e.output.DecodeFrame(frame.Path, frame.Frame)

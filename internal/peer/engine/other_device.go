@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 	// registers within it, and commits them itself.
 	choiceHoldTime = 15 * time.Second
 	// maxDeviceChoicesSize holds a mute, a pause and a leave.
-	maxDeviceChoicesSize = 72
+	maxDeviceChoicesSize = 112
 	// maxOtherChoiceCount limits the instances whose choice of one setting is kept. The oldest choice is dropped.
 	maxOtherChoiceCount = 8
 )
@@ -26,7 +27,7 @@ const (
 // otherDeviceState is what an instance knows of the unregistered devices of both users.
 type otherDeviceState struct {
 	mute, pause settingState
-	// localActionAt is the time of the user's newest action of any kind on this instance, or 0.
+	// localActionAt is the time of the user's newest action of any kind on this instance, or of its registration if that is later.
 	localActionAt time.Duration
 	// minTokenIssuedAt is wire.Update.MinTokenIssuedAt.
 	minTokenIssuedAt int64
@@ -38,8 +39,10 @@ type otherDeviceState struct {
 }
 
 type settingState struct {
-	// chosenAt is the time of the user's newest action on this device.
+	// chosenAt is the time of the user's newest action on this device, or -clock.Never if it is unknown.
 	chosenAt time.Duration
+	// copiedAt is the time of the newest choice that this instance has copied, or -clock.Never.
+	copiedAt time.Duration
 	// others holds the newest choice of each other instance, oldest first. handled is the last that was the newest of all.
 	others  []otherChoice
 	handled choiceID
@@ -55,9 +58,27 @@ type choiceID struct {
 
 type otherChoice struct {
 	choiceID
-	value bool
+	action *wire.Action
 	// chosenAt is on this instance's clock. It is late by the least delay of the choice's repetitions.
 	chosenAt time.Duration
+}
+
+// initializeChoiceTimes dates the stored actions that no registered instance has merged.
+func (e *Engine) initializeChoiceTimes() {
+	unknown := settingState{chosenAt: -clock.Never, copiedAt: -clock.Never}
+	e.otherDevice.mute, e.otherDevice.pause = unknown, unknown
+	for _, action := range e.intents.GetPending() {
+		// A negative age shows that the device's clock has stepped back.
+		state, ageMs := e.otherDevice.findSetting(action.Setting), e.getDeviceTimeMs(e.now)-action.ChosenAtMs
+		if state != nil && action.ChosenAtMs != 0 && ageMs >= 0 {
+			state.chosenAt = e.now - convertAge(ageMs)
+		}
+	}
+}
+
+// convertAge limits ageMs to the lifetime of a session without peers.
+func convertAge(ageMs int64) time.Duration {
+	return time.Duration(min(max(ageMs, 0), maxPictureAge.Milliseconds())) * time.Millisecond
 }
 
 // addOtherChoice records choice, and returns the newest choice of all other instances.
@@ -100,11 +121,43 @@ func (e *Engine) buildDeviceChoices(now time.Duration) *wire.DeviceChoices {
 	if e.authority.GetGeneration() != 0 {
 		return nil
 	}
-	actions := e.intents.ListUnmergedMediaActions()
-	if actions == nil {
+	var actions []*wire.Action
+	for _, action := range e.intents.GetPending() {
+		if action.Transfer == 0 && action.ChosenAtMs != 0 {
+			actions = append(actions, e.describeAction(action, action.ChosenAtMs))
+		}
+	}
+	return e.packChoices(now, actions)
+}
+
+// describeAction returns the element of wire.DeviceChoices.Actions for a pending action with the device's time chosenAtMs.
+func (e *Engine) describeAction(action *wire.Action, chosenAtMs int64) *wire.Action {
+	described := &wire.Action{
+		Setting: action.Setting, Value: action.Value, ChosenAtMs: chosenAtMs,
+		OriginalAtMs: action.OriginalAtMs, OriginalStoreHash: action.OriginalStoreHash,
+	}
+	if action.OriginalAtMs == 0 {
+		described.OriginalAtMs = e.freezes.ConvertToUnixMs(time.Duration(chosenAtMs-e.config.ClockOriginMs) * time.Millisecond)
+		described.OriginalStoreHash = e.getOriginHash()
+	}
+	return described
+}
+
+// packChoices returns nil if actions is empty.
+func (e *Engine) packChoices(now time.Duration, actions []*wire.Action) *wire.DeviceChoices {
+	if len(actions) == 0 {
 		return nil
 	}
-	return &wire.DeviceChoices{InstanceId: e.config.Instance.Id, Actions: actions, SentAtMs: e.getDeviceTimeMs(now)}
+	return &wire.DeviceChoices{
+		Role: e.config.Role, InstanceId: e.config.Instance.Id, Actions: actions, SentAtMs: e.getDeviceTimeMs(now),
+	}
+}
+
+// copyChoices returns choices as they are sent after heldDuration.
+func copyChoices(choices *wire.DeviceChoices, heldDuration time.Duration) *wire.DeviceChoices {
+	choices = choices.CloneVT()
+	choices.SentAtMs += heldDuration.Milliseconds()
+	return choices
 }
 
 // buildForwardedChoices returns wire.Heartbeat.DeviceChoices, or nil.
@@ -113,9 +166,7 @@ func (e *Engine) buildForwardedChoices(now time.Duration) *wire.DeviceChoices {
 	if state.forwarded == nil || now-state.forwardedAt > choiceForwardingTime {
 		return nil
 	}
-	choices := state.forwarded.CloneVT()
-	choices.SentAtMs += (now - state.forwardedAt).Milliseconds()
-	return choices
+	return copyChoices(state.forwarded, now-state.forwardedAt)
 }
 
 // handleNodeChoices takes choices, which may be nil, from a node. Without a leader, no node
@@ -158,35 +209,42 @@ func (e *Engine) applyOtherDeviceAction(choices *wire.DeviceChoices, action *wir
 	if state == nil || ageMs > (e.now-e.startedAt).Milliseconds() {
 		return
 	}
-	newest := state.addOtherChoice(otherChoice{
-		choiceID{choices.InstanceId, action.ChosenAtMs}, action.Value, e.now - time.Duration(ageMs)*time.Millisecond,
-	})
+	newest := state.addOtherChoice(otherChoice{choiceID{choices.InstanceId, action.ChosenAtMs}, action, e.now - convertAge(ageMs)})
 	if newest.choiceID == state.handled {
 		return
 	}
 	state.handled = newest.choiceID
-	isSet := e.intents.GetLocal().Muted
-	if setting == wire.Setting_PAUSE_VIDEO {
-		isSet = e.intents.GetLocal().VideoPaused
-	}
-	if newest.chosenAt < state.chosenAt || !state.isSetByOther && (isSet || !newest.value) {
+	isSet := hasSetting(e.intents.GetLocal(), setting)
+	if newest.chosenAt < state.chosenAt || !state.isSetByOther && (isSet || !newest.action.Value) {
 		return
 	}
-	if state.isSetByOther = newest.value; e.intents.GetUncommitted() == nil {
+	if state.isSetByOther = newest.action.Value; e.intents.GetUncommitted() == nil {
 		e.otherDevice.heldUntil = e.now + choiceHoldTime
 	}
-	e.applyAction(&wire.Action{Setting: setting, Value: newest.value, OriginalAtMs: e.getClusterTimeMs(newest.chosenAt)})
+	e.applyCopy(setting, newest.action, newest.chosenAt)
 }
 
-// getIntentTimeMs returns wire.Intent.SubmittedAtMs. A copy is no new choice, so it
-// must not count as later than an unmute or resume that followed its original.
+// hasSetting reports whether setting is a mute or a pause of video that is set in intent, which may be nil.
+func hasSetting(intent *wire.Intent, setting wire.Setting) bool {
+	return setting == wire.Setting_MUTE && intent.GetMuted() || setting == wire.Setting_PAUSE_VIDEO && intent.GetVideoPaused()
+}
+
+// applyCopy gives setting the value of original, an action on another device at chosenAt.
+// That device's own date of it is preferred, because no delay of a message has moved that.
+func (e *Engine) applyCopy(setting wire.Setting, original *wire.Action, chosenAt time.Duration) {
+	e.otherDevice.findSetting(setting).copiedAt = chosenAt
+	e.applyAction(&wire.Action{
+		Setting: setting, Value: original.Value,
+		OriginalAtMs: cmp.Or(original.OriginalAtMs, e.getClusterTimeMs(chosenAt)), OriginalStoreHash: original.OriginalStoreHash,
+	})
+}
+
+// getIntentTimeMs returns wire.Intent.SubmittedAtMs. Neither a copy nor a late commit is a new
+// choice, so they must not count as later than an unmute or resume that followed on another device.
 func (e *Engine) getIntentTimeMs() int64 {
 	timeMs, hasOwnAction := e.intents.GetCopiedTimeMs()
-	if timeMs == 0 {
-		return e.getClusterTimeMs(e.now)
-	}
-	if hasOwnAction {
-		timeMs = max(timeMs, e.getClusterTimeMs(max(e.otherDevice.localActionAt, e.startedAt)))
+	if timeMs == 0 || hasOwnAction {
+		timeMs = max(timeMs, e.getClusterTimeMs(e.otherDevice.localActionAt))
 	}
 	return timeMs
 }

@@ -13,6 +13,9 @@ import (
 // minDeviceChangeTime is the least time in which a user makes choices on two devices.
 const minDeviceChangeTime = 4 * time.Second
 
+// clusterTimeTolerance covers the correction of one device's estimate of the cluster's time between two choices.
+const clusterTimeTolerance = time.Second
+
 // generationMask selects the bits of wire.Intent.StoreHash that hold the generation of the instance which set it.
 const generationMask = 1<<16 - 1
 
@@ -98,6 +101,8 @@ func (e *Engine) discardOverriddenActions(committed *wire.Intent) {
 	if hash := committed.GetStoreHash(); hash != 0 && hash&generationMask != committed.Generation&generationMask {
 		submittedAtMs = 0
 	}
+	// A device's later intent has the original of a copy, or the choice that has replaced it.
+	e.intents.DiscardCopies(committed.GetStoreHash()&^generationMask, submittedAtMs-clusterTimeTolerance.Milliseconds())
 	switch clusterTimeMs := e.freezes.ConvertToUnixMs(e.now); {
 	case committed.GetStoreHash() == e.getStoreHash(committed.GetGeneration()) && e.config.Instance.StoreId != "":
 		return
@@ -117,6 +122,14 @@ func (e *Engine) getStoreHash(generation uint64) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(e.config.Instance.StoreId))
 	return hash.Sum64()&^generationMask | generation&generationMask
+}
+
+// getOriginHash returns wire.Action.OriginalStoreHash for this device's choices.
+func (e *Engine) getOriginHash() uint64 {
+	if e.config.Instance.StoreId == "" {
+		return 0
+	}
+	return e.getStoreHash(0)
 }
 
 // getClusterTimeMs returns the cluster's Unix time of instant, or the device's if no node has stated it.

@@ -152,6 +152,7 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 	switch generation := e.authority.GetGeneration(); {
 	case peer.Role != e.config.Role:
 		e.authority.HandleRegistration(peer)
+		e.startHandover(peer)
 		e.intents.HandleRemotePeer(peer)
 		// From the first epoch on, forgetRemoteInstance discards the speech for an earlier listener.
 		if e.remoteInstance != nil && e.remoteInstance.Id != peer.Instance.GetId() && !e.authority.IsAdmitted() {
@@ -161,6 +162,7 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 		e.remoteInstance = peer.Instance
 	case peer.Instance.GetId() == e.config.Instance.Id:
 		if generation == 0 {
+			e.otherDevice.localActionAt = e.now
 			e.discardOverriddenActions(peer.Intent)
 		}
 		e.authority.HandleRegistration(peer)

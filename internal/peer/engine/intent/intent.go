@@ -68,15 +68,8 @@ func (t *Tracker) GetUncommitted() *wire.Intent {
 	return t.local
 }
 
-// ListUnmergedMediaActions returns each pending mute, pause of video and leave that no registered instance has merged.
-func (t *Tracker) ListUnmergedMediaActions() (actions []*wire.Action) {
-	for _, action := range t.pending {
-		if action.Transfer == 0 && action.ChosenAtMs != 0 {
-			actions = append(actions, &wire.Action{Setting: action.Setting, Value: action.Value, ChosenAtMs: action.ChosenAtMs})
-		}
-	}
-	return actions
-}
+// GetPending returns the actions that the registry lacks. The caller must not change them.
+func (t *Tracker) GetPending() []*wire.Action { return t.pending }
 
 // GetCopiedTimeMs returns the time of the committed intent or of the newest choice that a pending action copies from
 // another device, whichever is later. It is 0 without such an action. hasOwnAction is true if any other is pending.
@@ -126,6 +119,14 @@ func (t *Tracker) DiscardOverridden(committed *wire.Intent, submittedAtMs, nowMs
 	})
 }
 
+// DiscardCopies precedes the first HandleLocalPeer. It drops each pending copy of a
+// choice that the device with storeHash made before the cluster's time beforeMs.
+func (t *Tracker) DiscardCopies(storeHash uint64, beforeMs int64) {
+	t.pending = slices.DeleteFunc(t.pending, func(action *wire.Action) bool {
+		return storeHash != 0 && action.OriginalStoreHash == storeHash && action.OriginalAtMs < beforeMs
+	})
+}
+
 // HandleLocalPeer merges the registry's record of this instance.
 func (t *Tracker) HandleLocalPeer(peer *wire.Peer) {
 	if t.generation == 0 {
@@ -158,6 +159,12 @@ func (t *Tracker) HandleRemotePeer(peer *wire.Peer) {
 	if !t.remote.IsNewerThan(t.remoteCommitted) {
 		t.setRemote(t.remoteCommitted)
 	}
+}
+
+// MayLoseAnnouncement reports whether GetRemote is not known to be committed when the registry's record of
+// a new instance has committed. An intent of that instance hides what its predecessor has committed.
+func (t *Tracker) MayLoseAnnouncement(committed *wire.Intent) bool {
+	return t.remote.IsNewerThan(t.remoteCommitted) && (t.remote.IsNewerThan(committed) || committed.Generation > t.remote.Generation)
 }
 
 // HandleAnnouncement takes the intent of the other peer's newest heartbeat, which may be nil, and
