@@ -56,6 +56,28 @@ func TestFreezeEndsAtALeaveWithoutSignaling(t *testing.T) {
 	}
 }
 
+func TestNoFreezeFollowsTheLeaveOfAnExpertWithoutSignaling(t *testing.T) {
+	for _, isFrozen := range []bool{false, true} {
+		for _, endDelay := range []time.Duration{time.Second, 40 * time.Second} {
+			t.Run(fmt.Sprintf("frozen=%t,delay=%v", isFrozen, endDelay), func(t *testing.T) {
+				runSession(t, func(sim *simulator, s *session) {
+					if sim.RunFor(joinDuration); isFrozen {
+						defer failMedia(sim, s.field)()
+					}
+					sim.RunFor(4 * time.Second)
+					defer s.expert.impairLinks(bothDirections, signalingBlackout)()
+					sim.runFault(8*time.Second, s.expert.leaveCall)
+					gaps := s.listPictureGaps(sim.Now())
+					sim.runFault(endDelay, s.field.leaveCall)
+					sim.RunFor(15 * time.Second)
+					require.Len(t, s.listFreezeRecords(), len(gaps))
+					require.Empty(t, compareGaps(gaps, sim.convertFreezes(s.listFreezeRecords()), nil))
+				})
+			})
+		}
+	}
+}
+
 func TestFreezesAreRecordedAfterALeaveThatAnotherDeviceVoids(t *testing.T) {
 	runOnTwoDevices(func(sim *simulator, s *session, openDevice func(int)) {
 		s.field.setMutedAndPaused(false)

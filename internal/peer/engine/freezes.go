@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/freezes"
@@ -29,6 +30,8 @@ type pictureWitness struct {
 	possibleSleep time.Duration
 	// isLate is wire.Heartbeat.IsPictureAgeLate.
 	isLate bool
+	// isFinal is true if the same heartbeat announced the expert's leave, and its freeze, if any, can be relayed.
+	isFinal bool
 }
 
 // isDatable is false if no picture has been reported, or if the clock may have stopped since.
@@ -83,11 +86,13 @@ func (e *Engine) handlePictureAge(heartbeat *wire.Heartbeat) {
 	// That bound is loose after a step of a wall clock, but the newest picture never gets older.
 	if e.expertPicture.generation == 0 || shownAt > e.expertPicture.shownAt-wire.MinFreezeDuration/2 {
 		e.expertPicture = pictureWitness{
-			shownAt, e.authority.GetGrant().GetExpertGeneration(), unreported, e.config.GetPossibleSleep(),
-			e.control.GetNewestAge() > maxWitnessDelay,
+			shownAt: shownAt, generation: e.authority.GetGrant().GetExpertGeneration(), unreported: unreported,
+			possibleSleep: e.config.GetPossibleSleep(), isLate: e.control.GetNewestAge() > maxWitnessDelay,
 		}
 		if unreported == nil || !e.expertPicture.isLate {
 			e.freezes.HandleDescription(e.now, shownAt, unreported)
+			e.expertPicture.isFinal = cmp.Or(heartbeat.Intent, heartbeat.IntentPart.GetIntent()).GetLeft() &&
+				unreported == heartbeat.UnreportedFreeze && !unreported.GetIsStartUnknown()
 		}
 		if e.lifecycle == confirming {
 			e.freezes.RelayDescribed(e.now)
@@ -104,7 +109,7 @@ func (e *Engine) handleExpertInstance(instance *wire.Instance) {
 	}
 }
 
-// trackLeave follows the leave of the field peer's user, at either peer.
+// trackLeave follows either user's leave. It precedes the heartbeat that announces or confirms that.
 func (e *Engine) trackLeave() {
 	switch isRegistered := e.authority.GetGeneration() != 0; {
 	case e.config.Role == wire.Role_FIELD && e.lifecycle == leaving:
@@ -119,14 +124,21 @@ func (e *Engine) trackLeave() {
 		// A late description is not relayed, so the leader must keep its estimate.
 		needsEstimate := e.expertPicture.isLate && e.expertPicture.unreported.GetUnfinished()
 		e.hasLeftWithoutFreeze = e.hasLeftWithoutFreeze || (isConfirmed || isMoving) && !needsEstimate
+	case e.config.Role == wire.Role_FIELD && e.hasExpertLeft():
+		e.freezes.RelayOverdue(e.now)
+	case e.config.Role == wire.Role_EXPERT && e.lifecycle == leaving:
+		e.freezes.HandleLeave(e.now, e.authority.GetGeneration())
 	case e.config.Role == wire.Role_EXPERT && e.lifecycle == running && isRegistered:
 		e.freezes.SetPeerLeft(e.now, e.intents.GetRemote().GetLeft())
 	}
 }
 
+// hasExpertLeft reports whether the field peer knows of the expert's leave and of any freeze that lasted until then.
+func (e *Engine) hasExpertLeft() bool { return e.expertPicture.isFinal && e.intents.GetRemote().GetLeft() }
+
 // fillReport implements channel.Channel.FillReport.
 func (e *Engine) fillReport(now time.Duration, report *wire.Report) {
-	report.HasLeftWithoutFreeze, report.DeviceChoices = e.hasLeftWithoutFreeze, e.buildDeviceChoices(now)
+	report.HasLeftWithoutFreeze, report.DeviceChoices = e.hasLeftWithoutFreeze || e.hasExpertLeft(), e.buildDeviceChoices(now)
 	switch {
 	case e.config.Role == wire.Role_EXPERT:
 		report.Picture, report.PictureShownAtMs = e.freezes.BuildReport(now), e.freezes.GetPictureTimeMs()
@@ -180,9 +192,6 @@ func (e *Engine) describeRoute(path wire.PathID) freezes.Route {
 
 // submitFreezes precedes submitIntent, so that a user's last freeze is recorded before the session ends.
 func (e *Engine) submitFreezes() {
-	if e.lifecycle == leaving && e.config.Role == wire.Role_EXPERT {
-		e.freezes.HandleLeave(e.now, e.authority.GetGeneration())
-	}
 	outstanding := e.channel.GetRequest(slotFreezes)
 	if outstanding == nil && !e.channel.IsFree(e.now, slotFreezes) {
 		return

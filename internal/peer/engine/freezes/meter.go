@@ -118,8 +118,8 @@ func NewMeter(now time.Duration, wallOriginMs int64, startCount uint64, state *w
 // or if the field peer must still keep the time of an earlier instance's picture.
 func (m *Meter) GetPictureAge(now time.Duration) (time.Duration, bool) {
 	isMeasuring := m.phase == measuring && (m.earlier.isWitnessed || m.earlier.isWitnessAbsent || !m.ended.GetSpansRestart())
-	// The receipt of the field peer's leave describes the last freeze.
-	return now - m.evidenceAt, isMeasuring || m.hasPeerLeft && len(m.measured) > 0
+	// The receipt of the field peer's leave describes the last freeze, and so does the announcement of the expert's.
+	return now - m.evidenceAt, isMeasuring || m.hasPeerLeft && len(m.measured) > 0 || m.leftAt != 0 && !m.leavesFreezeToLeader
 }
 
 // GetPictureTimeMs returns the cluster's time of the newest picture or other evidence of this instance, or 0.
