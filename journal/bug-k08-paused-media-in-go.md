@@ -62,8 +62,7 @@ The history's checker now allows a mute and a pause that a user has not chosen o
 | With an unmute on a second device and a later mute on a third, the first alternated between them | It remembered one other device, so each repetition looked new | It keeps the newest choice of up to 8 instances, and applies the newest of all once | `TestNewestChoiceOfSeveralDevicesBindsTheFirst` |
 | A token of an ended session with the same ID could mute and pause the call | Without a leader, no node knows which tokens are revoked | Peers learn that limit when they register, and nodes name the token's issue time | `TestTokenOfAnEarlierSessionChangesNoChoiceWithoutAMajority` |
 
-These add three fields to the protocol and the store. A copy's time is late by its delay from the node to the first device. An unmute within that delay of the mute,
-which then reaches no node until the first device has committed, still yields to the copy.
+These add three fields to the protocol and the store. [The order of choices on two devices](bug-choices-of-two-devices.md) had further bugs.
 
 **Open.** A second device shares no store with the first, and has neither the keys nor the addresses of the call's paths. If it reaches no node, or no node reaches either peer, no message leads from it to
 the first device or to the other peer. The first device's inputs then equal those of a call in which no second device exists, and that call must keep its picture.

@@ -51,6 +51,13 @@ Found by independent model testers.
 | The same, if the expert had no signaling either | The leader presumes that a silent expert waits | The field peer's report says that the picture moved at the leave, or that the expert confirmed it | The same |
 | An expert that stayed away until the end had no record | Only its return recorded an absence | The session's end does too | `TestAbsenceThatLastsUntilTheEndIsRecorded` |
 
+An independent model tester suspected the mirror case, and the simulation showed it: after the leave of an expert without signaling, the leader's estimate grew
+until the session ended, and 43 s became an `approximate` record. The field peer knew of the leave and told nobody. The heartbeat that announces an expert's leave now describes
+its last freeze. The field peer reports that after 3 s, and tells the leader to drop its estimate. `TestNoFreezeFollowsTheLeaveOfAnExpertWithoutSignaling` shows it.
+
+**Cost.** If that expert's signaling returns after those 3 s, the record stays `estimated` and has no routes. The leader still presumes a waiting expert, and marks the
+record, if the leave reaches nobody, if its heartbeat describes a freeze over 1 s late, or if the field peer restarts.
+
 ## Freezes that only the field peer knows
 
 The field peer used to pass an unreporting expert's freezes to that expert's next instance, one in each heartbeat. They were lost if the field peer restarted, if the new

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -18,10 +19,9 @@ func (i *instance) setMutedAndPaused(value bool) {
 }
 
 // openOnDisk starts an instance on disk, and leaves the earlier ones running.
-func (p *peer) openOnDisk(disk *memoryfs.Disk) *instance {
+func (p *peer) openOnDisk(disk *memoryfs.Disk) {
 	p.disks = append(p.disks, disk)
 	p.startInstance()
-	return p.getNewestInstance()
 }
 
 // checkSilence supplies speech to the newest instance of p for duration, and requires that
@@ -93,6 +93,23 @@ func TestCopiedMuteBindsAThirdDevice(t *testing.T) {
 		user.openOnDisk(memoryfs.New(s.simulator.Random))
 		restoreMajority()
 		user.checkSilence(t, 30*time.Second)
+	})
+}
+
+func TestMuteThatReachesNobodyOverridesAnOlderUnmuteOnTheNextDevice(t *testing.T) {
+	knownissue.ExpectFailure(t, "the older unmute holds")
+	runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, restoreMajority func()) {
+		user.setMutedAndPaused(false)
+		restoreLinks := user.impairLinks(bothDirections, blackout)
+		first.setMutedAndPaused(true)
+		s.simulator.RunFor(time.Second)
+		first.killProcess(false)
+		restoreLinks()
+		restoreMajority()
+		s.simulator.RunFor(20 * time.Second)
+		local := user.getNewestInstance().settings.Local
+		require.NotZero(t, local.Generation)
+		assert.True(t, local.Muted, "the older unmute holds")
 	})
 }
 

@@ -134,7 +134,9 @@ func (e *Engine) trackLeave() {
 }
 
 // hasExpertLeft reports whether the field peer knows of the expert's leave and of any freeze that lasted until then.
-func (e *Engine) hasExpertLeft() bool { return e.expertPicture.isFinal && e.intents.GetRemote().GetLeft() }
+func (e *Engine) hasExpertLeft() bool {
+	return e.expertPicture.isFinal && e.intents.GetRemote().GetLeft()
+}
 
 // fillReport implements channel.Channel.FillReport.
 func (e *Engine) fillReport(now time.Duration, report *wire.Report) {

@@ -10,6 +10,10 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// unavailableReplyLifetime is the silence of all nodes after which their last reply no longer
+// explains the status. It outlasts the dials of a peer that a node without a leader has shed.
+const unavailableReplyLifetime = 15 * time.Second
+
 // Status is what a user should be shown.
 type Status = status.Status
 
@@ -72,7 +76,7 @@ func (e *Engine) findServerDelay() wire.Reason {
 		return wire.Reason_RELAY_UNAVAILABLE
 	case admission == wire.Result_QUEUED || admission == wire.Result_RETRY_LATER || e.channel.IsJoinRefused():
 		return wire.Reason_ADMISSION_QUEUED
-	case admission == wire.Result_UNAVAILABLE:
+	case admission == wire.Result_UNAVAILABLE && e.now-e.channel.GetHeardAt() < unavailableReplyLifetime:
 		return wire.Reason_REGISTRY_UNAVAILABLE
 	case e.authority.GetGeneration() == 0 && e.channel.GetFailure() != "":
 		return wire.Reason_SIGNALING_UNREACHABLE
