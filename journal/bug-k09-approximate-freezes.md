@@ -110,5 +110,19 @@ A new leader also trusted that no picture had followed a stored rejoin, although
 | Case | Argument | Test that is expected to fail |
 |---|---|---|
 | The expert dies milliseconds after the only picture between two freezes, which become one record | No disk or message differs from a run without that picture. Only a write before each such picture is shown could, and a crash after the write would then be wrong the other way. The record says what is known: it is `estimated`, and its start and end are those of the two gaps together. The random test joins such gaps | `TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords` |
-| The expert and every node restart in one freeze, and the nodes return with another wall time | No monotonic clock of the expert or the cluster spans the freeze. The expert's wall clock disagrees with the nodes', as it does when the expert's own has stepped, which is likelier after a restart. A surviving field peer could decide, but that was not built | `TestFreezeThatSpansARestartOfTheExpertAndOfEveryNodeWithAnotherTimeIsExact` |
+| The expert and every node restart in one freeze, and the nodes return with another wall time | No monotonic clock of the expert or the cluster spans the freeze. The expert's wall clock disagrees with the nodes', as it does when the expert's own has stepped, which is likelier after a restart. A surviving field peer could decide; see the failed attempts below | `TestFreezeThatSpansARestartOfTheExpertAndOfEveryNodeWithAnotherTimeIsExact` |
 | Both devices lose power in a working call | The record is within 2 s, but must keep its mark. A run in which the expert's disk and signaling failed a minute earlier leaves the same disks and reports, with a minute more of pictures. An unmarked write every 1.5 s recorded 19 s of moving picture in one of 300 random runs for that reason. If signaling fails less than 4.5 s before the power, the start can be 3.5 s early; if the leader fails with both devices, it is unknown. Writing throughout every call would close those two, and was judged too costly | `TestFreezeIsExactIfBothDevicesLosePower` |
+
+**Failed attempts at the second case.** The field peer survived, and the nodes returned 3, 6 or 30 s ahead or behind, with and without an earlier freeze. Ten of these 12 runs were wrong.
+
+| Attempt | Wrong runs | Why |
+|---|---|---|
+| The expert prefers the field peer's age of the picture, which is monotonic, to its own store | 10 | The registry's open estimate has the old time too, and overrides the report |
+| The registry also prefers that report to an estimate that the expert had announced | 7 | The expected-to-fail test's input becomes right, but not the others. After a step back, an earlier record seems to overlap the freeze and cuts it. After a step forward, the open estimate seems to precede it and becomes a second record |
+
+Both were undone. A fix must move every date that the registry holds for the session, once, by a step that only a peer can state. If the field peer restarts too, no fix exists: a step
+of the nodes' clocks by d leaves the same disks and readings as an outage that is d longer while both devices' clocks lose d.
+
+**Why the third case keeps its mark.** Take the test's run, in which both devices lose power at T and the expert returns at T + 10 s. In a second run, signaling fails at T, no later write of
+either device completes, pictures move until T + 9 s, and then the power fails. Every disk and every node is the same in both runs, and the freezes differ by 9 s, so no record is within 2 s of both.
+More frequent writes change nothing, because the second run loses them too. Only withholding each picture until a write or a report is confirmed would separate the runs, and a slow disk would then freeze the call.
