@@ -55,8 +55,12 @@ Each row is a real shutdown of ext4 under Chromium 156, with only the file's con
 missing until space was freed. The log was deleted all the same, in case a file needed its space.
 
 **Fix.** Without a name sync, a log is deleted only after a write has failed. With 21 MB free on a real ext4, the file then survived the shutdown.
+The sync's probe for free space fills the disk for a moment, so a write that fails meanwhile does not count. The first version excused only the worker's own probe, but a page that loads runs one in another worker.
 
-**Cost.** On such a disk, received bytes take twice their size until a write fails or space is freed. That write waits up to 5 s for the deletion, and a file that is being prepared
+That probe also explains a `file_stalled` that an independent model tester saw with 21 MB free on a starved machine, when each expiring log repeated it. In a rerun with the fix, files waited for about 3 s
+after a reload, and all 87 arrived.
+
+**Cost.** On such a disk, received bytes take twice their size until a write fails or space is freed. That write waits about 6 s for the deletion, and a file that is being prepared
 for sending fails once. A page without a call frees no such log. A failed name sync is repeated after two minutes, where each expiring log used to repeat it.
 
 **Test.** "a saved chunk survives a power loss after its redo log has expired without space for a sync of names" in `web/test/browser/session-store.test.ts`.

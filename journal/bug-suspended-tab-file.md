@@ -18,9 +18,12 @@ file's size again.
 still blocks the second one, until the browser aborts that transaction. That is the likely cause of 2 blocked takeovers in 17 with a real SIGSTOP.
 While the disk is full, Chromium cannot read an overlay. At first that hid every file, as an independent model tester found, and then that one. It is now listed from its
 marker, and opening it rejects with the cause until space is freed. Merging the overlay into its entry was not built: it would break a running download.
+Releasing the reserve of 768 KiB made the overlay readable on a real full disk, but only once: after the next start on a disk that was full again, no reserve was left. It also gives up the guard of Chromium's index, so it was not adopted.
 
-**The open transaction (open, nothing built).** No interface aborts another tab's transaction. Sending all requests and the commit in one task would shorten the window, but the
+**The open transaction (open).** No interface aborts another tab's transaction. We paused a tab inside one, and tried from a second tab: a read with relaxed durability waited until Chromium
+aborted the transaction, after 60 s, and an upgrade of the database still waited after 100 s. Only another database opened at once. Sending all requests and the commit in one task would shorten the window, but the
 record's write must first read the start count to fence a replaced tab. The remaining design gives each instance its own four databases, which changes the format of all of them.
+Even then the second tab must read the first one's record and overlays, and that read waits in the same way.
 
 **Tests.** "saves a file that a suspended tab still holds open" in `web/test/browser/page-robustness.test.ts`, the late write in `session-store.test.ts`, and `web/test/unit/extents.test.ts`.
 In `session-store.test.ts`, "an unreadable overlay hides no stored file" requires all files to be listed, and is expected to fail for reading the overlaid one.

@@ -2,10 +2,11 @@
 // So the flushed writes to a new entry are also kept in IndexedDB, until its name has been synced and is old.
 
 import type { DBSchema, IDBPDatabase } from "idb";
+import { sleep } from "../loading.js";
 import { ignoreDenial, runUnderLock } from "./availability.js";
 import { Database, type WriteTransaction } from "./database.js";
 import { ignoreMissing, logFailure } from "./errors.js";
-import { openSessionDirectory, STORAGE_NAME } from "./layout.js";
+import { isLockHeld, openSessionDirectory, STORAGE_NAME } from "./layout.js";
 import { getOverlayMarkerName, removeOverlay } from "./overlay.js";
 import { useSyncHandle, writeFully } from "./sync-handle.js";
 
@@ -14,6 +15,8 @@ import { useSyncHandle, writeFully } from "./sync-handle.js";
  * by default. The rest allows for a busy disk and for power-saving settings.
  */
 const WRITEBACK_TIMEOUT_MS = 120_000;
+/** How long the lock stays held after a failed name sync, so that mayBeSyncingNames covers the failures that it caused. */
+const FAILURE_REPORT_DELAY_MS = 1000;
 
 /** The key of a session and role, and the name of an entry in its directory. */
 type EntryPath = [key: string, name: string];
@@ -152,11 +155,17 @@ export async function deleteExpiredLogs(
       const existing = await listExpiredEntries(-Infinity);
       const isSuccessful = await syncNames().then((): boolean => true, logFailure("sync the names of stored files"));
       if (isSuccessful) syncedEntries = new Set(existing.map(formatEntry));
+      else await sleep(FAILURE_REPORT_DELAY_MS);
       expired = await listExpiredEntries(minAgeMs);
       if (isSuccessful || !needsSpace) expired = expired.filter(isSynced);
     }
     if (expired.length > 0) await deleteLogs(expired.map(({ path }: LoggedEntry): EntryPath => path));
   });
+}
+
+/** The name sync of any worker can fill the disk for a moment. A write that fails meanwhile shows no lack of space. */
+export function mayBeSyncingNames(): Promise<boolean> {
+  return isLockHeld(LOG_NAME).catch((): boolean => false);
 }
 
 /** Returns false if the entry has been deleted. */

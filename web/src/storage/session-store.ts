@@ -16,6 +16,7 @@ import {
   isEntryLost,
   logCreation,
   logWrites,
+  mayBeSyncingNames,
   removeEntry,
   replayLostEntries,
   type LoggedWrite,
@@ -26,8 +27,6 @@ import { isOpen, writeFully } from "./sync-handle.js";
 const LOG_EXPIRY_INTERVAL_MS = 5000;
 /** A name sync that fails for lack of space fills the disk for a moment, so it is repeated rarely. */
 const NAME_SYNC_RETRY_INTERVAL_MS = 120_000;
-/** A write that fails this soon after a failed name sync may have met the sync's own probe for free space. */
-const NAME_SYNC_INTERFERENCE_MS = 1000;
 const HANDLE_IDLE_TIMEOUT_MS = 500;
 const USE_TIME_INTERVAL_MS = 3_600_000;
 
@@ -244,13 +243,13 @@ export class SessionStore {
   }
 
   private runWrite(write: () => Promise<void>): Promise<void> {
-    return write().catch((error: unknown): never => {
-      // On a full disk, IndexedDB also fails with other errors than QuotaExceededError.
-      if (performance.now() - this.nameSyncFailedAt > NAME_SYNC_INTERFERENCE_MS) this.hasFailedWrite = true;
+    return write().catch(async (error: unknown): Promise<never> => {
       if (isQuotaError(error)) {
         this.reserve.releaseSpace();
         this.closeHandles();
       }
+      // On a full disk, IndexedDB also fails with other errors than QuotaExceededError.
+      if (!(await mayBeSyncingNames())) this.hasFailedWrite = true;
       return reportFullStorage(error);
     });
   }

@@ -55,11 +55,13 @@ async function eraseEntryName(page: Page): Promise<void> {
   await openStore(page);
 }
 
+const FAILING_WRITE_EXPRESSION = `store.writeFile("${DATA_NAME}", 2 ** 50, new Uint8Array(1))`;
+
 /** Repeats a write that finds no space, as the engine does, until a trim has deleted every redo log. */
 function failWritesUntilLogsAreDeleted(page: Page): Promise<void> {
   return waitForExpression(
     page,
-    `store.writeFile("${DATA_NAME}", 2 ** 50, new Uint8Array(1)).catch(() => store.trimRedoLog(-Infinity))
+    `${FAILING_WRITE_EXPRESSION}.catch(() => store.trimRedoLog(-Infinity))
       .then(countLoggedFlushes).then((count) => count === 0, (error) => console.log(String(error)))`,
   );
 }
@@ -214,6 +216,9 @@ void describe("the storage worker", PARALLEL, (): void => {
   test("a saved chunk survives a power loss after its redo log has expired without space for a sync of names", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const page = await openWithLowQuota(environment);
+      // The probe of another worker's sync, which holds this lock, can fail a write.
+      const failWrite = `navigator.locks.request("galewright-v1-redo-log", () => ${FAILING_WRITE_EXPRESSION})`;
+      await assert.rejects(page.evaluate(failWrite), /QuotaExceededError/);
       await page.evaluate("store.trimRedoLog(-Infinity)");
       await eraseEntryName(page);
       assert.equal(await page.evaluate(`readText("${DATA_NAME}").catch(({ name }) => name)`), "first ");
