@@ -20,12 +20,19 @@ import { StoredActions } from "./stored-actions.js";
 const REFRESH_INTERVAL_MS = 500;
 /** The used space also changes while files are copied or partly received, which no event reports. */
 const SPACE_INTERVAL_MS = 2000;
+const UNREADABLE_RETRY_DELAY_MS = 2000;
+const UNREADABLE_TEXT = "This device's storage is full. Free some space to see the files kept here.";
 
 /** A browser that denies storage has no estimate. */
 async function renderSpace(): Promise<void> {
   const { usage, quota } = await navigator.storage.estimate();
   if (usage === undefined || quota === undefined) return;
   setText("#space", `Storage: ${formatSize(usage)} used, ${formatSize(Math.max(quota - usage, 0))} left`);
+}
+
+function hideUnreadableError(): void {
+  const element = findElement("#error");
+  if (element.textContent === UNREADABLE_TEXT) element.hidden = true;
 }
 
 function renderUnfinishedFiles(row: HTMLElement, session: StoredSession): void {
@@ -74,12 +81,17 @@ export class StoredView {
     this.newestRefresh = this.newestRefresh.then(async (): Promise<void> => {
       this.isRefreshDue = false;
       const startTime = performance.now();
-      await this.renderFiles().catch((error: unknown): void =>
-        showError("Files cannot be kept in this browser. Allow this site to store data.", error),
-      );
+      await this.renderFiles().then(hideUnreadableError, (error: unknown): void => this.handleListingFailure(error));
       const pauseMs = Math.max(REFRESH_INTERVAL_MS, performance.now() - startTime);
       await new Promise((resolve: (value: unknown) => void): void => void setTimeout(resolve, pauseMs));
     });
+  }
+
+  private handleListingFailure(error: unknown): void {
+    if (!String(error).includes("storage is unreadable"))
+      return showError("Files cannot be kept in this browser. Allow this site to store data.", error);
+    if (findElement("#error").hidden) showError(UNREADABLE_TEXT, error);
+    setTimeout((): void => this.scheduleRefresh(), UNREADABLE_RETRY_DELAY_MS);
   }
 
   private renderReceivedFiles(row: HTMLElement, summary: string, files: StoredFile[]): void {

@@ -12,6 +12,30 @@ export class StorageDeniedError extends Error {
   }
 }
 
+/** The call page recognizes this error by its message, and tries again. */
+export class StorageUnreadableError extends Error {
+  constructor(cause: unknown) {
+    super(`galewright: browser storage is unreadable, as on a full disk (${String(cause)})`, { cause });
+  }
+}
+
+export function isChromium(): boolean {
+  return navigator.userAgent.includes("Chrome/");
+}
+
+/** A Chromium that has started on a full disk, and cannot open its index of OPFS, gives InvalidStateError. */
+export function throwFileSystemError(cause: unknown): never {
+  throw isChromium() && hasName(cause, "InvalidStateError") ? new StorageUnreadableError(cause) : cause;
+}
+
+export function openRootDirectory(): Promise<FileSystemDirectoryHandle> {
+  return navigator.storage.getDirectory().catch(throwFileSystemError);
+}
+
+export function ignoreUnreadableStorage(error: unknown): undefined {
+  if (!(error instanceof StorageUnreadableError)) throw error;
+}
+
 /** Returns undefined if `access` succeeds, and otherwise an error that names `interfaceName`. */
 async function findDenial(
   interfaceName: string,
@@ -37,7 +61,8 @@ export function findLockDenial(): Promise<StorageDeniedError | undefined> {
 
 /** Returns why this browser cannot store files, if it cannot. */
 export async function findFileDenial(): Promise<StorageDeniedError | undefined> {
-  const accessFileSystem = (): Promise<unknown> => navigator.storage.getDirectory().catch(ignoreQuotaError);
+  const accessFileSystem = (): Promise<unknown> =>
+    openRootDirectory().catch(ignoreUnreadableStorage).catch(ignoreQuotaError);
   return (await findDenial("the origin private file system", accessFileSystem)) ?? findLockDenial();
 }
 

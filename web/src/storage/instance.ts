@@ -1,5 +1,5 @@
 import type { DBSchema, IDBPDatabase } from "idb";
-import { ignoreDenial, StorageDeniedError } from "./availability.js";
+import { ignoreDenial, StorageDeniedError, StorageUnreadableError } from "./availability.js";
 import { Database, type WriteTransaction } from "./database.js";
 import { ignoreQuotaError, ignoreStorageFailure, logFailure } from "./errors.js";
 import { classifyEntries, openSessionDirectory, STORAGE_NAME } from "./layout.js";
@@ -63,8 +63,11 @@ export function readRecord(key: string): Promise<InstanceRecord | undefined> {
   );
 }
 
+/** Rejects if that is unknown, because OPFS cannot be opened. */
 async function hasUnfinishedTransfers(key: string): Promise<boolean> {
-  const directory = await openSessionDirectory(key).catch((): undefined => undefined);
+  const directory = await openSessionDirectory(key).catch((error: unknown): undefined => {
+    if (error instanceof StorageUnreadableError) throw error;
+  });
   return directory !== undefined && (await classifyEntries(directory)).unfinishedNames.length > 0;
 }
 
@@ -83,7 +86,7 @@ async function loadNewestRecord(key: string): Promise<InstanceRecord | undefined
     if (cause instanceof StorageDeniedError) throw cause;
     const copy = await copyRead;
     if (copy || !(await hasUnfinishedTransfers(key))) return copy;
-    throw new Error(`galewright: browser storage is unreadable, as on a full disk (${String(cause)})`, { cause });
+    throw new StorageUnreadableError(cause);
   }
 }
 

@@ -1,8 +1,8 @@
 // Each session and role has a key, which names its directory, its IndexedDB record and its Web Locks.
 
 import type { Role } from "../types.js";
-import { findFileDenial, findLockDenial } from "./availability.js";
-import { ignoreMissing } from "./errors.js";
+import { findFileDenial, findLockDenial, isChromium, openRootDirectory, throwFileSystemError } from "./availability.js";
+import { ignoreMissing, ignoreQuotaError } from "./errors.js";
 import type { StoredSessionId } from "./types.js";
 
 /** The name of the IndexedDB database and of the top directory. It carries the format version. */
@@ -40,11 +40,21 @@ export async function isLockHeld(lockName: string): Promise<boolean> {
   return held.some(({ name }: LockInfo): boolean => name === lockName);
 }
 
+/** Without its index, Chromium can also present an empty root. Only a creation tells that from one that is empty. */
+async function requireReadableIndex(root: FileSystemDirectoryHandle): Promise<void> {
+  if (!isChromium() || (await Array.fromAsync(root.keys()).catch((): string[] => [])).length > 0) return;
+  await root.getDirectoryHandle(STORAGE_NAME, { create: true }).catch(throwFileSystemError).catch(ignoreQuotaError);
+}
+
 /** Where the browser denies storage, the directory is missing and cannot be created. */
 async function openTopDirectory(create: boolean): Promise<FileSystemDirectoryHandle> {
   const denial = await findFileDenial();
   if (denial) throw create ? denial : denial.toNotFoundError();
-  return (await navigator.storage.getDirectory()).getDirectoryHandle(STORAGE_NAME, { create });
+  const root = await openRootDirectory();
+  const top = await ignoreMissing(root.getDirectoryHandle(STORAGE_NAME, { create }));
+  if (top) return top;
+  await requireReadableIndex(root);
+  return root.getDirectoryHandle(STORAGE_NAME, { create });
 }
 
 /** Rejects with NotFoundError if the directory is missing and `create` is false. */

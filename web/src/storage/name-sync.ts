@@ -12,10 +12,6 @@ const FILLER_COUNT: number = Math.ceil((2 * WRITE_BUFFER_SIZE) / (3 * FILLER_NAM
 const REQUIRED_FREE_SIZE = 32 << 20;
 const PROBE_BLOCK_SIZE = 1 << 20;
 
-export function needsNameSync(): boolean {
-  return navigator.userAgent.includes("Chrome/");
-}
-
 function probeFreeSpace(handle: FileSystemSyncAccessHandle): void {
   const block = new Uint8Array(PROBE_BLOCK_SIZE);
   try {

@@ -1,14 +1,21 @@
 import { transfer } from "comlink";
 import { createSHA256 } from "hash-wasm";
 import { sleep } from "../loading.js";
-import { findFileDenial, findLockDenial, runUnderLock, type StorageDeniedError } from "./availability.js";
+import {
+  findFileDenial,
+  findLockDenial,
+  ignoreUnreadableStorage,
+  isChromium,
+  runUnderLock,
+  type StorageDeniedError,
+} from "./availability.js";
 import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
 import { broadcastChange, reportFullStorage } from "./changes.js";
 import { EntryOpener, type EntryHandle } from "./entry-opener.js";
 import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, isQuotaError, logFailure } from "./errors.js";
 import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
 import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
-import { needsNameSync, syncEntryNames } from "./name-sync.js";
+import { syncEntryNames } from "./name-sync.js";
 import { Overlay } from "./overlay.js";
 import { IDLE_RETENTION_MS, removeIdleSessions } from "./reclamation.js";
 import {
@@ -221,8 +228,9 @@ export class SessionStore {
     if (directory) await removeEntry(directory, name);
   }
 
+  /** Serves only to remove leftovers, so unreadable storage gives no names and does not prevent the call. */
   async listFiles(): Promise<string[]> {
-    const directory = await ignoreMissing(this.openDirectory(false));
+    const directory = await ignoreMissing(this.openDirectory(false)).catch(ignoreUnreadableStorage);
     return directory ? Array.fromAsync(directory.keys()) : [];
   }
 
@@ -235,7 +243,7 @@ export class SessionStore {
   }
 
   private async syncNames(): Promise<void> {
-    if (!needsNameSync()) return;
+    if (!isChromium()) return;
     const sync = this.reserve.requireFreeSpace().then(syncEntryNames);
     await (this.nameSync = sync.catch((): void => void (this.nameSyncFailedAt = performance.now())));
     this.restartIdleTimer();

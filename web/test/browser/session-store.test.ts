@@ -17,6 +17,15 @@ const TAKEOVER_TIMEOUT_MS = 4000;
 const FILE_ID = JSON.stringify({ role: "expert", sessionId: "store", transferId: "1" });
 const DIRECTORY_EXPRESSION = `navigator.storage.getDirectory()
   .then((root) => root.getDirectoryHandle("galewright-v1")).then((top) => top.getDirectoryHandle("expert.store"))`;
+/** The answers of a Chromium that has started on a full disk. On a real one, its last free blocks select among them. */
+const FULL_DISK_SCRIPTS = [
+  'Promise.reject(new DOMException("the state has changed", "InvalidStateError"))',
+  `Promise.resolve({ keys: () => [], getDirectoryHandle: (name, { create }) =>
+    Promise.reject(new DOMException(name, create ? "InvalidStateError" : "NotFoundError")) })`,
+].map(
+  (root: string): string => `navigator.storage.getDirectory = () => ${root};
+  indexedDB.open = () => { throw new DOMException("the disk is full", "QuotaExceededError"); }; 0`,
+);
 
 async function openStore(page: Page): Promise<Page> {
   await page.evaluate(bundlePageScript("store"));
@@ -169,6 +178,28 @@ void describe("the storage worker", PARALLEL, (): void => {
       await expectFailure("cannot read transfer 2, as on a full disk", (): void =>
         assert.equal(text, "text", String(text)),
       );
+    }, CHROMIUM));
+
+  test("a browser that opens neither IndexedDB nor OPFS takes no stored file for missing", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithSavedPart(environment);
+      await page.evaluate(`saveText("${OTHER_DATA_NAME}", 0, "text")`);
+      await page.evaluate(`saveText("0000000000000002.published", 0, '{"name":"kept.bin"}')`);
+      for (const script of FULL_DISK_SCRIPTS) {
+        await page.evaluate(script);
+        await assert.rejects(page.evaluate(`takeOverInstance("expert.store")`), /storage is unreadable/);
+        await assert.rejects(
+          page.evaluate('import("./index.js").then((sdk) => sdk.listStoredSessions())'),
+          /storage is unreadable/,
+        );
+        await page.evaluateOnNewDocument(script);
+      }
+
+      await page.goto(PAGE_URL);
+      await waitForExpression(page, 'document.body.innerText.includes("Free some space to see the files")');
+      await page.evaluate("delete indexedDB.open; delete navigator.storage.getDirectory");
+      await waitForExpression(page, 'document.body.innerText.includes("kept.bin")');
+      await waitForExpression(page, 'document.querySelector("#error").hidden');
     }, CHROMIUM));
 
   test("a replay without free space blocks only the lost entry, until there is space", (): Promise<void> =>

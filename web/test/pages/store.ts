@@ -1,6 +1,7 @@
 // Lets a test call the storage worker as the engine does.
 
 import { wrap, type Remote } from "comlink";
+import { Instance } from "../../src/storage/instance.js";
 import type { SessionStore } from "../../src/storage/session-store.js";
 
 declare global {
@@ -9,7 +10,12 @@ declare global {
   /** Writes and flushes. */
   var saveText: (name: string, offset: number, text: string) => Promise<void>;
   var readText: (name: string) => Promise<string>;
+  /** Runs on the page's thread, whose storage interfaces a test can replace. Returns the store ID. */
+  var takeOverInstance: (key: string) => Promise<string>;
 }
+
+globalThis.takeOverInstance = async (key: string): Promise<string> =>
+  (await Instance.takeOver(key, undefined)).record.storeId;
 
 globalThis.openStore = async (): Promise<void> => {
   const { port1, port2 } = new MessageChannel();

@@ -1,0 +1,20 @@
+# A Chromium that started on a full disk failed its transfers
+
+**Found by** the model that maintains browser storage, while it tried to read an overlay on a full disk.
+
+**Symptom.** The receiving browser was killed, and started again on a disk that another program kept full. The transfer failed with "you moved to another device", and
+its saved chunks were lost. A page without a call listed no stored file, and `openStoredFile` said that the browser held none.
+
+**Cause.** Such a Chromium opens neither IndexedDB nor its index of OPFS. In 8 of 9 starts `getDirectory` gave `InvalidStateError`, which the SDK took for a setting that denies storage.
+In the ninth it gave a root in which every name was missing. Either way the instance saw no record and no unfinished transfer, and took a new store ID. All files were still there once
+space had been freed. The earlier tests only reloaded the page, and the index then stays open.
+
+**Fix.** That error now means that storage is unreadable. A root that looks empty is checked by creating the top directory, which gives the same error. If the record cannot be read either,
+`connect` rejects, as it already did for unfinished transfers, and the call page starts the call by itself once there is space. The functions for stored files reject too.
+
+The first attempt kept the old behaviour for an origin whose `navigator.storage.estimate()` showed no files. The transfer still failed, because that estimate needs the index too.
+
+**Cost.** A call cannot start in such a browser until some space is free, even the first call of an origin, which has nothing to lose. Each lookup of a missing top directory also lists the root.
+Firefox continued its transfer in the same run, and is unchanged.
+
+**Test.** "a browser that opens neither IndexedDB nor OPFS takes no stored file for missing" in `web/test/browser/session-store.test.ts` replays both answers, since a real disk gives them only by chance.
