@@ -122,3 +122,17 @@ An independent model tester replaced nodes 3 to 5 under their IDs. Later the los
 **Cost.** Nodes that were down during a forced start need three replicas with its lineage to start.
 
 **Tests.** `TestLostDisksAreNoWitnessesForLaggingReplicas` and `TestNodesThatMissedAForcedStartCatchUp`.
+
+## A leader without the flag marked no rollback
+
+An independent model tester forced only one region's two nodes, as docs/regions.md says. In the shards that the other region led, 4 of 8 calls used an epoch twice, and a paused camera sent again.
+
+**Cause.** Only a leader that had the flag itself proposed the command that skips the lost versions and epochs. Any leader commits the lineage of a forced follower.
+
+**Fix.** The leader appends that command directly before the entry with the new lineage. A leader that fails between the two leaves the lineage due, so its successor appends both.
+
+**Rejected.** Marking after the lineage has risen loses the mark if the leader fails in between, unless the registry stores the lineage too.
+
+**Cost.** One more command for each lineage. The flag on one node now marks every shard of which it holds a replica. A cluster below format 4 still needs the flag on all nodes.
+
+**Tests.** `TestLeaderWithoutTheFlagCommitsTheRollbackCommandFirst` and `TestRollbackCommandEndsTheSessionOfARestartedPeerThatSawALostCommit`.

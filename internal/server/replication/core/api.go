@@ -107,6 +107,9 @@ type Options struct {
 	// OnFormat, if set, reports the format version that all nodes support: once while the node
 	// is created, and again when it rises. A command must not need a later one.
 	OnFormat func(version uint32)
+	// NewRollbackCommand, if set, is called at the leader of shard when any of its replicas has started with AssumeDiskIntact.
+	// The command precedes all later proposals and the new lineage, so no leader can have that lineage without it.
+	NewRollbackCommand func(shard ShardID) []byte
 	// GetWallTime, if set, lets the nodes compare their wall clocks; see [Status.ClockError].
 	GetWallTime func() time.Time
 	// Logger defaults to discarding.

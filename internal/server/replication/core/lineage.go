@@ -29,12 +29,27 @@ func (l *leadership) recordForcedStart() (isRecorded bool) {
 	if forcedStartTerm <= r.replicas.Lineage || g.core.format.Version < lineageFormatVersion {
 		return true
 	}
-	if status := r.raft.BasicStatus(); !l.isChangePending && status.RaftState == raft.StateLeader && status.GetTerm() == l.term {
+	if status := r.raft.BasicStatus(); !l.isChangePending && status.RaftState == raft.StateLeader && status.GetTerm() == l.term &&
+		l.submitRollbackCommand() {
 		next := r.replicas.CloneVT()
 		next.Lineage = l.term
 		l.isChangePending = r.raft.ProposeConfChange(newChange(next, raftpb.ConfChangeUpdateNode, raft.None)) == nil
 	}
 	return false
+}
+
+// submitRollbackCommand returns false if Raft refuses the command.
+func (l *leadership) submitRollbackCommand() bool {
+	g := l.group
+	if !g.isShard() || g.core.config.NewRollbackCommand == nil {
+		return true
+	}
+	command := g.core.config.NewRollbackCommand(ShardID(g.index))
+	if g.replica.raft.Propose(schema.Encode(&schema.Batch{Commands: [][]byte{command}})) != nil {
+		return false
+	}
+	l.batches = append(l.batches, []proposal{{command: command}})
+	return true
 }
 
 func (g *group) hasLineage(replicas *schema.ReplicaSet) bool {

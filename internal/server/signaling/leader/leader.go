@@ -90,6 +90,13 @@ func (l *Leader) NewStateMachine(id core.ShardID) core.StateMachine {
 	return l.replicas[id].registry
 }
 
+// NewRollbackCommand is the value for [core.Options.NewRollbackCommand].
+func (l *Leader) NewRollbackCommand(id core.ShardID) []byte {
+	command := &registry.Command{MarkRollback: true}
+	l.replicas[id].led.setCommonFields(command)
+	return command.Encode()
+}
+
 // HandleFormat is the value for [core.Options.OnFormat].
 func (l *Leader) HandleFormat(version uint32) { l.formatVersion = version }
 

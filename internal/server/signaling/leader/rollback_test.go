@@ -106,3 +106,12 @@ func TestStoredVersionEndsOnlyASessionThatSkippedIt(t *testing.T) {
 		require.Equal(t, expected, field.restart().endReason)
 	}
 }
+
+func TestRollbackCommandEndsTheSessionOfARestartedPeerThatSawALostCommit(t *testing.T) {
+	f := newFixture(t, Policy{})
+	field, _ := f.joinSession()
+	f.loseCommits(false, func() { field.changeTransfers(1, registrytest.NewOffer) })
+	require.NoError(t, f.leaders[2].config.Log.Propose(sessionShard, f.leaders[2].NewRollbackCommand(sessionShard), func(any, error) {}))
+	field.hello.StoredVersion = field.knownVersion
+	require.Equal(t, wire.Reason_REGISTRY_ROLLED_BACK, field.restart().endReason)
+}

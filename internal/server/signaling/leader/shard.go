@@ -80,6 +80,7 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 }
 
 // markRollbackOnce is the first proposal of each term, until one has been committed in this process.
+// It covers the formats that have no lineage, and so no [Leader.NewRollbackCommand].
 func (s *shard) markRollbackOnce() {
 	if replica := &s.leader.replicas[s.id]; s.config.MayHaveLostCommits && !replica.isRollbackMarked {
 		s.proposeCommand(&registry.Command{MarkRollback: true}, func(_ registry.Result, err error) {
@@ -97,14 +98,18 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 		done(registry.Result{}, core.ErrOverloaded)
 		return
 	}
-	registryTime, offsetMs := s.readRegistryClock()
-	command.TimeMs, command.ClockOffsetMs = registryTime.UnixMilli()+offsetMs, offsetMs
-	command.RecordEvents, command.FormatVersion = s.config.RecordEvents, s.leader.formatVersion
+	s.setCommonFields(command)
 	s.sessions[command.SessionId].attachFreezeEstimate(command)
 	sessionID, encoded := command.SessionId, command.Encode()
 	isBusy := len(roles)*len(s.sessions) >= nodewire.BusyPeerCount
 	isDeferrable := nodewire.IsDeferrable(command.Request.GetRequest(), isBusy)
 	s.batch.addProposal(func() { s.appendToLog(sessionID, encoded, done) }, isDeferrable, isBusy)
+}
+
+func (s *shard) setCommonFields(command *registry.Command) {
+	registryTime, offsetMs := s.readRegistryClock()
+	command.TimeMs, command.ClockOffsetMs = registryTime.UnixMilli()+offsetMs, offsetMs
+	command.RecordEvents, command.FormatVersion = s.config.RecordEvents, s.leader.formatVersion
 }
 
 func (s *shard) appendToLog(sessionID string, encoded []byte, done func(registry.Result, error)) {

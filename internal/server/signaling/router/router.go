@@ -34,7 +34,7 @@ func (r *Router) isForeign(incarnation uint64) bool {
 // AddCallbacks returns options with the state machine and the leadership callbacks set. It needs only r.Leader.
 func (r *Router) AddCallbacks(options core.Options) core.Options {
 	options.NewStateMachine, options.OnLeadership = r.Leader.NewStateMachine, r.Leader.HandleLeadership
-	options.OnFormat = r.Leader.HandleFormat
+	options.OnFormat, options.NewRollbackCommand = r.Leader.HandleFormat, r.Leader.NewRollbackCommand
 	options.OnLeaderChange = func(shard core.ShardID, leaderID core.NodeID) {
 		r.Leader.HandleLeaderChange(shard, leaderID)
 		r.CallGateway(func() { r.Gateway.HandleLeaderChange(shard, leaderID) })
