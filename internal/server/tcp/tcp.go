@@ -13,14 +13,6 @@ import (
 // retryDelay prevents a busy loop while the process is out of file descriptors.
 const retryDelay = 50 * time.Millisecond
 
-// DialFunc opens a TCP connection to address.
-type DialFunc func(ctx context.Context, address string) (net.Conn, error)
-
-// Dial is the [DialFunc] of the host's TCP stack.
-func Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
-}
-
 // Serve calls handle on a new goroutine for each connection, and closes the
 // connection when handle returns or ctx ends. Connections above maxConnections
 // are closed at once. When ctx ends, Serve closes listener and waits for the handlers.
