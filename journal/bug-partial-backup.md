@@ -27,3 +27,13 @@ An independent model tester let an application server create a session in each s
 **Test.** `TestBackupOfAUsedNewClusterReplacesNoEarlierOne`.
 
 The comparison also skipped the shards that the new cluster lacks; `TestBackupWithFewerShardsReplacesNoEarlierOne` shows that.
+
+## A surviving disk that is older than the backup
+
+An independent model tester followed "the first case that applies", and forced a start from a node that had been down before the last backup. The scheduled backup then replaced the only copy of 100 sessions.
+
+**Cause.** The procedure took any disk to be newer than any backup.
+
+**Fix.** It now begins with a copy of the file, and prefers the newer source. The command is unchanged, and still replaces such a file.
+
+**Rejected.** A refusal for sessions that the new backup lacks cannot tell a lost session from a deleted one once a shard's tombstones are full, as they are in a busy cluster.

@@ -104,7 +104,10 @@ func (c *Client) RestoreBackup(ctx context.Context, archive fs.FS) (BackupManife
 	for shard := range manifest.ShardCount {
 		snapshot, err := fs.ReadFile(archive, formatShardName(shard))
 		if err == nil {
-			err = c.retryChange(ctx, http.MethodPut, formatShardPath(shard), ShardBackup{snapshot})
+			err = retryRequest(ctx, func() error {
+				_, err := Call[struct{}](ctx, c, http.MethodPut, formatShardPath(shard), ShardBackup{snapshot})
+				return err
+			})
 		}
 		if err != nil {
 			return manifest, fmt.Errorf("restored only %d of %d shards; start again on empty data directories: %w",

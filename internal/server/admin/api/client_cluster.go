@@ -182,13 +182,19 @@ func (c *Client) changeMember(ctx context.Context, method, idText string, body a
 	return id, c.retryChange(ctx, method, fmt.Sprint("/v1/cluster/nodes/", id), body)
 }
 
-// retryChange repeats an idempotent request for as long as its error is retryable.
+// retryChange sends an idempotent request to a member, for as long as its error is retryable.
 func (c *Client) retryChange(ctx context.Context, method, path string, body any) error {
-	for {
-		_, err := c.selectMember(ctx)
-		if err == nil {
+	return retryRequest(ctx, func() (err error) {
+		if _, err = c.selectMember(ctx); err == nil {
 			_, err = Call[struct{}](ctx, c, method, path, body)
 		}
+		return err
+	})
+}
+
+func retryRequest(ctx context.Context, send func() error) error {
+	for {
+		err := send()
 		failure, isResponse := errors.AsType[*Error](err)
 		if !isResponse || !failure.isRetryable() || !waitForNextPoll(ctx) {
 			return err
