@@ -17,7 +17,7 @@ type shardLoader struct {
 	calls []func()
 }
 
-// unacquiredReservations discards the changes that the complete list in finishLoading will include.
+// unacquiredReservations discards the changes that the complete list in acquireReservationsIfDue will include.
 type unacquiredReservations struct{}
 
 func (unacquiredReservations) Reserve(pool.Reservation) {}
@@ -41,6 +41,17 @@ func (s *shard) loadSlice() {
 func (s *shard) finishLoading() {
 	calls := s.loader.calls
 	s.loader = nil
+	s.acquireReservationsIfDue()
+	for _, call := range calls {
+		call()
+	}
+}
+
+// acquireReservationsIfDue waits while a restore may follow, because the relays would close the paths of its sessions.
+func (s *shard) acquireReservationsIfDue() {
+	if _, isDue := s.reservations.(unacquiredReservations); !isDue || s.loader != nil || s.mayAwaitRestore() {
+		return
+	}
 	var reservations []pool.Reservation
 	for _, session := range sortSessions(s.sessions) {
 		if reservation := session.buildReservation(); len(reservation.Paths) > 0 {
@@ -48,7 +59,4 @@ func (s *shard) finishLoading() {
 		}
 	}
 	s.reservations = s.config.Relays.AcquireShard(s.id, s.term, reservations)
-	for _, call := range calls {
-		call()
-	}
 }

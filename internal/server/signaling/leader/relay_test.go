@@ -39,7 +39,7 @@ func (r *fakeRelays) Activate(relayID string) (pool.Placement, error) {
 }
 
 func (r *fakeRelays) AcquireShard(shard core.ShardID, _ uint64, reservations []pool.Reservation) Reservations {
-	if shard == sessionShard {
+	if shard == sessionShard || r.reservations == nil {
 		r.reservations = map[string]pool.Reservation{}
 	}
 	for _, reservation := range reservations {

@@ -53,6 +53,15 @@ func TestPeerWaitsUntilItsOwnShardIsRestored(t *testing.T) {
 	require.Equal(t, wire.Reason_NO_REASON, resumed.endReason)
 }
 
+func TestShardThatAwaitsARestoreLeavesTheRelaysPathsOpen(t *testing.T) {
+	f, resumePeer, snapshot := newEmptyFixture(t)
+	sessionID := resumePeer().sessionID
+	f.advanceTime(time.Minute)
+	require.Nil(t, f.relays.reservations, "an empty list would close the paths")
+	f.restoreShard(sessionShard, snapshot)
+	require.NotEmpty(t, f.relays.reservations[sessionID].Paths)
+}
+
 func TestSessionThatIsNotInTheBackupEnds(t *testing.T) {
 	f, resumePeer, _ := newEmptyFixture(t)
 	snapshot, err := registry.New().Snapshot()

@@ -123,6 +123,7 @@ func (s *shard) appendToLog(sessionID string, encoded []byte, done func(registry
 		if session != nil {
 			session.reconcile()
 		}
+		s.acquireReservationsIfDue()
 	})
 	if err != nil {
 		done(registry.Result{}, err)
