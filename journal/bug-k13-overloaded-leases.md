@@ -23,4 +23,22 @@ Those 15 s now count from when the last healthy reports were sent. `TestCallWith
 **No fix is possible for the lease.** Take a node that reads its input 7 s late. In one execution the call works, and in the other both peers lost power 6 s ago.
 The node has read the same messages in both, and must not show the second as healthy. So it shows both as `recovering`. `TestCallWithLateReportsStaysHealthy` is expected to fail.
 
-That argument covers only delays beyond the lease. From about 3 s, a lease already lapses between two reports. More frequent reports would narrow that range, but add to the load that causes it; this was not tried.
+## Delays of 3 to 5 s
+
+A report that is d late leaves 5 s - d of its lease, and the next comes 2 s later. So from 3 s a lease lapses between two reports. During that lapse the argument above holds again: the node has read
+the same messages as if both peers had died right after their last report, over 5 s ago. Only a newer report can help, so a fix must send them more often or shorten the delay.
+
+**Failed attempt: more frequent reports.** Three nodes on one core beside busy loops carried 6,000 protocol-level sessions with dated reports. The driver shortened its interval when the loops started,
+which is the earliest that any adaptive peer could. Each figure is the mean of five samples of the sessions that read `healthy`, 12 to 20 s later.
+
+| Busy loops | Every 2 s | Every 1 s | Every 0.5 s |
+|---|---|---|---|
+| 8 | 6,000 | 5,375 | 6,000 |
+| 12, three runs | 2,159; 2,703; 5,295 | 2,214; 2,965; 1,593 | 3,606; 970; 1,557 |
+| 16 | 1,524 | 1,939 | 663 |
+| 32 | 336 | 172 | 41 |
+
+The runs vary widely, but no interval kept the leases at a load at which 2 s lost them, and the shortest was the worst under the heaviest loads. A starved node is late because of its input, and this adds to it.
+
+**Not tried.** Reading reports before other input gains nothing here, since these sessions sent little else. Moving sockets and shards needs a node with spare CPU, and costs each socket a handshake.
+A longer lease shows a dead call as healthy past its deadline.
