@@ -38,6 +38,7 @@ export interface CallContext {
   isStorageFull: boolean;
   isReceiving?: boolean;
   isPausedLocally: boolean;
+  isMutedLocally?: boolean;
   devices: DeviceStates;
 }
 
@@ -98,9 +99,10 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     storage_backpressure: context.isStorageFull
       ? STORAGE_FULL
       : `Files are waiting to be stored. If this lasts, ${storageAdvice}`,
+    // A pause need not be the user's own action here: a start on full storage and a second device also set it.
     user_paused: context.isPausedLocally
-      ? "You paused the video. Press Resume video."
-      : `The ${other} paused the video.`,
+      ? `The video is paused on your side. Press Resume video.${context.isMutedLocally ? " You are also muted." : ""}`
+      : `The video is paused on the ${other}'s side.`,
     user_left: `A participant ended the call. To call again, ask for a new link.`,
     replaced: "This call continues in another tab or on another device.",
     operator_ended: `The service's operator ended the call. ${NEW_LINK}`,

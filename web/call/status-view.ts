@@ -95,6 +95,7 @@ export function showStatus(session: Session, devices: Devices): void {
           isStorageFull,
           isReceiving: receivingIds.size > 0,
           isPausedLocally: settings.local.videoPaused,
+          isMutedLocally: settings.local.muted,
           devices: devices.states,
         }),
       );

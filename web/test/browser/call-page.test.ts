@@ -76,7 +76,7 @@ describe("the call page", PARALLEL, (): void => {
         await expert.clickButton("Close", "#photo");
 
         await expert.clickButton("Pause video");
-        await field.waitForText("The expert paused the video");
+        await field.waitForText("The video is paused on the expert's side");
         await field.waitForElement("body:has(#remote-pointer[hidden])");
         const [x, y] = [PHONE.width / 4, PHONE.height / 2];
         await expert.page.mouse.click(x, y);

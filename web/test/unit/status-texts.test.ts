@@ -20,3 +20,17 @@ test("a device that lacks permission is not described as faulty", (): void => {
     assert.match(describeFault("capture_stalled", "live", state), /cable/);
   }
 });
+
+test("a pause is not attributed to a user, since a start on full storage also sets one", (): void => {
+  const describePause = (isPausedLocally: boolean, isMutedLocally: boolean): string =>
+    describeReason({ status: "paused", reason: "user_paused", detail: "" } as Status, {
+      role: "field",
+      isStorageFull: false,
+      isPausedLocally,
+      isMutedLocally,
+      devices: { camera: "live", microphone: "live" },
+    });
+  assert.equal(describePause(true, false), "The video is paused on your side. Press Resume video.");
+  assert.equal(describePause(true, true), "The video is paused on your side. Press Resume video. You are also muted.");
+  assert.equal(describePause(false, true), "The video is paused on the expert's side.");
+});
