@@ -27,9 +27,19 @@ video is paused. A first attempt took `readyState` for proof of a picture, which
 
 **Cost.** One more message of at most 16 KiB for such a reload. The same test covers it.
 
-**Left.** No copy exists if both pages close at once, or if the expert reloads during an outage in which the pause began, as an independent model tester showed.
-The technician then points at a picture that the expert lacks. A test of the second case is expected to fail.
+## The expert's reload in the outage in which the pause began
 
-Two fixes were considered, and neither was built. The technician's preview holds a picture that was never sent, and after a reload one from the pause itself, so sending it would
-override the pause. The expert's page could store its last picture when it closes. That leaves a camera picture in the browser's storage after every call, and needs a
-further message, so that a stale copy from an earlier tab or call is never shown or sent.
+**Found by** an independent model tester. The expert had no picture until the resume, and the technician pointed at one without being told.
+
+**Cause.** The first expert page never heard of the pause, so it sent no JPEG, and the reload destroyed the only copy.
+
+**Fix.** The expert's page stores its picture in `sessionStorage` when it closes. The technician's page answers a request that it cannot serve with a further
+message, and only then does the reloaded page show its copy and send it. The technician's copy thus takes precedence. A stored picture counts only if it was written after the new page's
+navigation began, which excludes a restored tab. Until an answer arrives, the technician's page says that the expert does not see the picture.
+
+Sending the technician's preview was rejected: it holds a picture that was never sent, and after a reload one from the pause itself. The stored picture has reached the expert before.
+
+**Cost.** A tab that closes during a pause or an outage leaves one picture in its `sessionStorage`, which a browser may keep for restoring the tab. A healthy or ended call leaves none.
+There is no copy if the expert continues in a new tab, if storage is denied, or if the pause begins during the reload of a healthy call. The technician is then told.
+
+**Test.** `web/test/browser/paused-picture.test.ts` reloads twice in the outage, in both browsers, and then loses every copy.

@@ -1,9 +1,8 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { startCall, type CallPage } from "../support/call.js";
+import { CallPage, startCall } from "../support/call.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
-import { expectFailure } from "../support/known-issue.js";
 import { waitUntil } from "../support/process.js";
 
 const PICTURE_TIME_SCRIPT: string = bundlePageScript("picture-time");
@@ -73,23 +72,37 @@ async function checkPausedPictures(environment: Environment): Promise<void> {
 
 async function checkReloadInOutage(environment: Environment): Promise<void> {
   const { field, expert } = await startCall(environment);
+  await waitUntil("the expert has a picture", (): Promise<number> => readCaptureTime(expert, "#remote"));
   environment.network.setLinkState("down");
   await expert.waitForStatus("recovering");
   await field.clickButton("Pause video");
   await field.waitForText("Resume video");
-  await expert.page.reload();
+  const pauseTime = Date.now();
+  // The second reload finds a picture that is not shown yet.
+  for (let reloadCount = 0; reloadCount < 2; reloadCount++) {
+    await expert.page.reload();
+    await expert.waitForElement("#status[data-status]");
+  }
   environment.network.setLinkState("up");
-  await expert.waitForStatus("paused");
-  // A chat message in each direction takes as long as the request for the picture and its answer.
-  await expert.sendChat("first message");
-  await field.waitForText("first message");
-  await field.sendChat("second message");
-  await expert.waitForText("second message");
-  await sleep(PICTURE_DELAY_MS);
-  const stillCount = await expert.countElements("#still");
-  await expectFailure("the expert has no picture", (): void =>
-    assert.equal(stillCount, 1, "the expert has no picture"),
+  await expert.waitForElement("#still");
+  const expertTime = await waitUntil("the still picture has a time", (): Promise<number> =>
+    readCaptureTime(expert, "#still"),
   );
+  assert.ok(expertTime < pauseTime, "the expert has a picture from the pause");
+  await waitUntil(
+    "the technician has the expert's picture",
+    async (): Promise<boolean> => (await readCaptureTime(field, "#preview")) === expertTime,
+  );
+  assert.equal(await field.countElements("#picture-notice"), 0);
+  assert.equal(await expert.page.evaluate("sessionStorage.length"), 0);
+
+  // Now no page has a copy.
+  await expert.page.close();
+  await field.page.reload();
+  await CallPage.open(environment, "expert");
+  await field.waitForText("The expert does not see this picture");
+  await field.clickButton("Resume video");
+  await field.waitForElement("body:has(#picture-notice:empty)");
 }
 
 void describe("a paused call", PARALLEL, (): void => {
@@ -99,8 +112,8 @@ void describe("a paused call", PARALLEL, (): void => {
   ] as const) {
     test(`shows one picture to a technician in ${field} and an expert in ${expert}`, (): Promise<void> =>
       Environment.run(checkPausedPictures, { browsers: { field, expert } }));
-  }
 
-  test("shows its picture to an expert who reloads in the outage in which the pause began", (): Promise<void> =>
-    Environment.run(checkReloadInOutage, { browsers: { field: "chromium", expert: "chromium" } }));
+    test(`shows its picture to an expert in ${expert} who reloads in the outage in which the pause began`, (): Promise<void> =>
+      Environment.run(checkReloadInOutage, { browsers: { field: "chromium", expert } }));
+  }
 });
