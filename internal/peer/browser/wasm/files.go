@@ -76,7 +76,13 @@ func (p *peer) importAndOffer(transferID string, file, options js.Value) error {
 		return fmt.Errorf("copy %q to browser storage: %w", info.Name, err)
 	}
 	engineMutex.Lock()
+	isNew := p.engine.FindOutgoingFile(id) == nil
 	err = p.engine.SendFile(getTime(), &wire.OutgoingFile{Id: uint64(id), File: info, Urgent: options.Get("urgent").Truthy()})
+	if err == nil && isNew {
+		// After a crash, the page reports an import that the state lacks as failed, so it must not have been offered.
+		p.engine.SetOfferHeld(id, true)
+		p.heldOffers = append(p.heldOffers, id)
+	}
 	if err == nil {
 		for _, action := range p.importActions[transferID] {
 			err = errors.Join(err, p.engine.ApplyAction(getTime(), action))
@@ -88,6 +94,25 @@ func (p *peer) importAndOffer(transferID string, file, options js.Value) error {
 		p.removeSource(id)
 	}
 	return err
+}
+
+// releaseOffersAfterWrite follows the start of a write of the state, which contains every transfer in heldOffers.
+func (p *peer) releaseOffersAfterWrite() {
+	ids := p.heldOffers
+	if len(ids) == 0 {
+		return
+	}
+	p.heldOffers = nil
+	write := p.host.Call("waitForState")
+	p.host.Call("trackOperation", startPromise(func() (any, error) {
+		_, _ = awaitPromise(write) // As in the Go SDK, a transfer also starts if the write fails.
+		engineMutex.Lock()
+		defer engineMutex.Unlock()
+		for _, id := range ids {
+			p.engine.SetOfferHeld(id, false)
+		}
+		return nil, nil
+	}))
 }
 
 func (p *peer) TransferProgressed(progress transfer.Progress) {

@@ -13,7 +13,10 @@ func (p *peer) callPage(method string, arguments ...any) {
 	p.host.Get("page").Call(method, arguments...)
 }
 
-func (p *peer) SaveState(state []byte) { p.host.Call("saveState", exportBytes(state)) }
+func (p *peer) SaveState(state []byte) {
+	p.host.Call("saveState", exportBytes(state))
+	p.releaseOffersAfterWrite()
+}
 
 func (p *peer) StartOperation(operation transfer.Operation) {
 	p.host.Call("trackOperation", startPromise(func() (any, error) {

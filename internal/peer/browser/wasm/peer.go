@@ -24,6 +24,8 @@ type peer struct {
 	links js.Value
 	// importActions holds the user's actions on each file that is still being copied.
 	importActions map[string][]*wire.Action
+	// heldOffers lists the outgoing transfers that no write of the state has contained yet.
+	heldOffers []wire.TransferID
 }
 
 func newPeer(config, host, storage js.Value) (*peer, error) {
