@@ -36,4 +36,12 @@ a firewall that passes STUN but not DTLS would still have closed the standby.
 
 An independent model tester suspected a slow recovery. Behind symmetric NATs, the picture of a Firefox expert stopped for 3.5 to 3.9 s in three changes, and Chromium's for
 0.5 to 0.6 s. Firefox keeps sending to the old address on every connection, so the call returns only with the ladder's new path. The status was `recovering` after
-0.6 to 1.1 s, and no deadline was missed. Nothing was changed.
+0.6 to 1.1 s, and no deadline was missed.
+
+That path needs the registry. With two of three nodes killed before the change, a Firefox expert was still stalled after 10 s, whereas Chromium's status stayed `healthy`.
+
+**Not fixed.** No fix was built. Firefox accepts a new pair only after an ICE restart, which gives it a new allocation that the Go peer must learn through signaling. A restart at the
+first silence could save the ladder's wait, but Firefox [loses its old pair](browser-data-plane.md) after a restart in a blackout, which is the commoner fault. A relay that
+hides the field peer's new address from the expert would remove the cause, but is a new design.
+
+**Test.** The one on Firefox in `web/test/browser/go-peer-standby.test.ts` is expected to fail. It stops the registry instead of timing the recovery.
