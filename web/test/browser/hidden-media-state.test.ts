@@ -10,6 +10,7 @@ import { connectSdkPage, waitForExpression, waitForReason } from "../support/sdk
 
 /** Exceeds the intervals at which the SDK finds, plays and restarts an element. */
 const RESTART_DELAY_MS = 1200;
+const PAUSE_COUNT = 4;
 
 async function startCardCall(environment: Environment, cameraLatencyMs: number): Promise<[Page, Page]> {
   const [field, expert] = await Promise.all([
@@ -45,18 +46,21 @@ async function checkPauseWithoutClick(environment: Environment): Promise<void> {
 
 async function checkSlowCamera(environment: Environment): Promise<void> {
   const [field, expert] = await startCardCall(environment, 3000);
-  // The top left patch is white during the pause, and otherwise black.
-  await field.evaluate(`(async () => {
-    await session.setVideoPaused(true);
-    card = { ...card, firstColorIndex: 1 };
-    await new Promise((resolve) => setTimeout(resolve, 2000));
-    card = { ...card, firstColorIndex: 0 };
-    await session.setVideoPaused(false);
-  })()`);
-  await expert.evaluate("presentedColors.length = 0");
-  await waitForExpression(expert, "presentedColors.length > 50");
-  const leakedColors = await expert.evaluate("presentedColors.filter(([red]) => red > 128)");
-  assert.deepEqual(leakedColors, [], "pictures of the pause were presented");
+  // A busy processor can skip the pictures of one pause. The first leak ends the test.
+  for (let pauseIndex = 0; pauseIndex < PAUSE_COUNT; pauseIndex++) {
+    // The top left patch is white during the pause, and otherwise black.
+    await field.evaluate(`(async () => {
+      await session.setVideoPaused(true);
+      card = { ...card, firstColorIndex: 1 };
+      await new Promise((resolve) => setTimeout(resolve, 2000));
+      card = { ...card, firstColorIndex: 0 };
+      await session.setVideoPaused(false);
+    })()`);
+    const resumeCount = Number(await expert.evaluate("presentedColors.length"));
+    await waitForExpression(expert, `presentedColors.length > ${resumeCount + 50}`);
+    const leakedColors = await expert.evaluate("presentedColors.filter(([red]) => red > 128)");
+    assert.deepEqual(leakedColors, [], "pictures of the pause were presented");
+  }
 }
 
 void describe("hidden state of media", PARALLEL, (): void => {

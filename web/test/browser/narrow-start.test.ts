@@ -7,6 +7,8 @@ import { CELLULAR } from "../support/network.js";
 import { connectSdkPage, waitForExpression } from "../support/sdk-page.js";
 
 const OBSERVATION_SECONDS = 30;
+/** One call that works by chance does not show a fix. The first stall ends the test. */
+const CALL_COUNT = 4;
 
 async function checkNarrowStart(environment: Environment): Promise<void> {
   const [field, expert] = await Promise.all([
@@ -24,10 +26,14 @@ async function checkNarrowStart(environment: Environment): Promise<void> {
   }
 }
 
-test("a call that starts on a steady link of 64 kbit/s does not stall", (): Promise<void> =>
-  expectFailure("the call has stalled", (): Promise<void> =>
-    Environment.run(checkNarrowStart, {
+async function checkNarrowStarts(): Promise<void> {
+  for (let callIndex = 0; callIndex < CALL_COUNT; callIndex++) {
+    await Environment.run(checkNarrowStart, {
       links: [{ ...CELLULAR, bitrate: 64_000, queueMs: 500 }],
       browsers: { field: "chromium", expert: "chromium" },
-    }),
-  ));
+    });
+  }
+}
+
+test("a call that starts on a steady link of 64 kbit/s does not stall", (): Promise<void> =>
+  expectFailure("the call has stalled", checkNarrowStarts));
