@@ -76,16 +76,61 @@ Two attempts to remove that cost failed. Cells are mean seconds frozen of 45 on 
 | Every peer makes one trial, on any route | 20.1 | 10.4 | With a file in each direction, but not with one upload |
 | Streams open without a trial, and the ranking decides | 19.0 | 0.3 | No |
 
-A fix must measure a stream's rate without moving the payload to it, for example by a pair of large probes. That was not tried.
+**Tests.** `TestRelayedCallOnASteadyNarrowLinkDoesNotStall`, `TestCallOnAShortRouteLeavesAShaperOfUDP` and `TestStreamsAreRequestedOnlyIfTheLinkDoesNotExplainTheRate` in `internal/peer/engine/dataplane`.
 
-**Left.** At 128 kbit/s and 600 ms, the first overflow can still start a trial. In three runs of nine real calls, most never froze, and the worst of each run for 2, 11 and 22 s of 60.
-One run of the old code had a median of 3.4 s, and 10.5 s at worst.
-The simulation shows such a trial on 3 of 400 seeds, if the hosts pause for a mean of 20 ms and frame sizes vary, and on none with only one of the two.
-Those calls freeze for 1.3, 3.0 and 6.7 s, and each for under 2 s without streams. It does not reach the 22 s of the real call.
+## A third attempt at the shaper: a pair of probes (failed)
+
+After 5 s of a low rate that the link explains, the peer opened streams, left the payload on UDP, and sent two padded datagrams of 1,200 bytes on one stream.
+A trial began only if they arrived under 24 ms apart and without extra delay. That found the shaper in all 54 simulated calls: at 110, 128 and 180 kbit/s, on a satellite link and at the expert.
+
+It also harmed every link that is really slow. The pair was not the main cause: the streams were. With streams at both peers, a session has 18 routes, and their probes and answers took half of the link.
+So three rules were added for a slow uplink with over four routes: spare routes are probed every 10 s, cannot outrank the leader until it is silent, and send their first probes 300 ms apart.
+
+Cells are mean seconds frozen of 60, and the calls that froze at all. The simulation has no TLS handshake and no ICE checks.
+
+| Variant | 128 kbit/s, 60 ms, two files | 128 kbit/s, 620 ms, no file | The same, an upload | 200 kbit/s, 620 ms, two files, busy hosts |
+|---|---|---|---|---|
+| None (kept) | 0.5; 4 of 48 | 0.1; 3 of 48 | 0.1; 4 of 48 | 0.4; 8 of 48 |
+| The pair | 31.4; 12 of 12 | 0.2; 2 of 12 | 0.3; 3 of 12 | 0.3; 3 of 12 |
+| The pair and the three rules | 0.2; 4 of 48 | 0.3; 10 of 48 | 0.4; 13 of 48 | 1.4; 9 of 48, one for 32 s |
+| That, with probes of 500 bytes | | 0.1; 2 of 32 | 0.6; 14 of 32 | 1.5; 12 of 32 |
+| Streams and the rules, but no pair | | 0.1; 2 of 32 | 0.5; 11 of 32 | 0.4; 6 of 32 |
+
+On real processes at 128 kbit/s and 600 ms, in alternating runs, 9 of 18 calls froze with the pair and the rules, the worst for 18.5 s. Without them, 3 of 18 froze, the worst for 5.5 s.
+Any measurement of TCP needs a stream, and opening one already freezes about a third of the uploads on such a link. We expect slow satellite links to be more common than shapers of UDP behind fast ones, so nothing was kept.
+
+**Test.** `TestSatelliteCallAndExpertLeaveAShaperOfUDP` is expected to fail.
+
+## A trial after the first overflow at 128 kbit/s and 600 ms (partly fixed)
+
+**How it showed.** In three runs of nine real calls, most never froze, and the worst of each run for 2, 11 and 22 s of 60. The simulation showed a trial on 3 of 1,200 seeds,
+if the hosts pause for a mean of 20 ms and frame sizes vary.
+
+**Cause.** The start rate overflowed the link for a whole round trip. That loss lowered the route's rate to about 35 kbit/s, which is under a quarter of the link's. The link then no longer explained the loss, which counted as a policer.
+
+**Fix.** On a route of over 290 ms, a link of 100 to 300 kbit/s explains early loss whatever the route's rate. No seed of the 1,200 starts a trial now.
+
+**Cost.** A policer behind such a link could be left after 5 s instead of 0.6. None of 84 simulated satellite calls behind a policer requested streams later, including 24 on a link of 256 kbit/s.
+
+**Left.** Between such busy hosts, 12% of the calls still freeze, for up to 4.4 s of 60, as they did before. That was not traced, and the simulation never reached the 22 s of the real call.
+
+**Tests.** `TestBusyPeersOnASatelliteLinkOf128KbpsDoNotStall`. `TestBusyPeersOnASatelliteLinkOf128KbpsStallOnNoSeed` is expected to fail.
+
+## About 110 kbit/s and less (open)
 
 Below 100 kbit/s the trial remains, since a shaper there leaves little of a call. On a link that is really that slow, it freezes the picture for 23 s of 75 at 80 kbit/s, against none without streams.
-A floor of 48 kbit/s, and three rules that end a trial at the stream's first delay or low rate, left 16 to 19 s. So the trial is not the only cause there.
-At 110 kbit/s and 60 ms, a call with a file in each direction also freezes, for a mean of 12.5 s of 45 on four seeds. That was not traced.
+A floor of 48 kbit/s, and three rules that end a trial at the stream's first delay or low rate, left 16 to 19 s. At 110 kbit/s and 60 ms, a call with a file in each direction also freezes.
 
-**Tests.** `TestRelayedCallOnASteadyNarrowLinkDoesNotStall`, `TestCallOnAShortRouteLeavesAShaperOfUDP` and `TestStreamsAreRequestedOnlyIfTheLinkDoesNotExplainTheRate` in `internal/peer/engine/dataplane`.
-`TestRelayedCallBelow100KbpsDoesNotStall`, `TestSatelliteCallAndExpertLeaveAShaperOfUDP` and `TestBusyPeersOnASatelliteLinkOf128KbpsDoNotStall` are expected to fail.
+Both the trial and the streams' routes contribute. Cells are mean seconds frozen of 60, on 48 seeds at 60 ms. The rules apply to a slow uplink with over four routes.
+
+| Variant | 80 kbit/s | 110 kbit/s, two files | 110 kbit/s, an upload |
+|---|---|---|---|
+| None (kept) | 27.2 | 3.9 | 0.04 |
+| Spare routes are probed every 4 s | 16.8 | 2.2 | 0.09 |
+| And they cannot outrank the leader until it is silent | 17.9 | 1.1 | 0.12 |
+| Streams open, but no trial, which would leave no shaper | 24.2 | 2.2 | 0.14 |
+| Both rules, and no trial | 10.0 | 0.02 | 0.10 |
+
+The rules were not kept. They remove neither freeze, would delay the takeover from a dead route to 1.5 s, and could hold a field peer on UDP when the expert's streams bypass a policer.
+
+**Tests.** `TestRelayedCallBelow100KbpsDoesNotStall` and `TestRelayedCallAt110KbpsWithAFileInEachDirectionDoesNotStall` are expected to fail.

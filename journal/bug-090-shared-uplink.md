@@ -59,6 +59,14 @@ The site of four misses its bound on one seed of twenty with the old code too, a
 **Cost.** Ten calls without thumbnails have about 95.5% of fresh frames instead of 97%. No family of 40 held-out corpus cases is significantly worse.
 Eight calls on 2 Mbit/s still stall on 7 seeds of 72, for up to 5 s, against 15 and 30 s.
 
+Two further rules for those eight calls failed. Both leave stalls of over 6 s, so neither was kept or run on the corpus.
+
+| A flow also keeps at most 65% of its delivery | Seeds of 144 that stall | Mean and longest stall, s |
+|---|---|---|
+| No further rule (kept) | 14 | 0.34, 10.6 |
+| For 10 s after it last had under a seventh of the link | 11 | 0.24, 6.3 |
+| Below a fifth of the link, in a queue of over 100 ms | 7 | 0.20, 7.3 |
+
 **Tests.** `TestSixteenCallsOnOneCellularLinkDoNotStall` and `TestTwelveCallsOnOneSatelliteLinkDoNotStall`.
 `TestEightCallsOnOneCellularLinkDoNotStall` runs those seven seeds, and is expected to fail.
 

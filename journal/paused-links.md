@@ -89,4 +89,7 @@ and the frames among them are late. We found nothing to shorten that but a lower
 ## A test for the goal on AT&T
 
 The repository cannot include the recording, so `TestPausingUplinkMeetsTheFreezeGoal` in `internal/harness/loadtest` generates traces with its mean rates and pauses. Twelve sessions on
-virtual time have a mean excess freeze of 3.02 s on them, and 3.01 s on the recording. The goal is 2.5 s, so the test is expected to fail. No further fix was tried.
+virtual time have a mean excess freeze of 3.02 s on them, and 3.01 s on the recording. The goal is 2.5 s, so the test is expected to fail.
+
+One attempt halved the video rate, to at most 600 kbit/s, for 30 s after each pause, so that less would wait in the queue. The excess freeze fell from 3.05 to 1.91 s, but the video from 991 to 529 kbit/s.
+The same scenario asks for 750 kbit/s, so it was not kept.

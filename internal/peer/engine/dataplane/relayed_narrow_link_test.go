@@ -76,6 +76,12 @@ func TestRelayedCallBelow100KbpsDoesNotStall(t *testing.T) {
 	relayedCall{rate: 80 * kbps, roundTrip: 60 * ms}.requireMovingPicture(t)
 }
 
+func TestRelayedCallAt110KbpsWithAFileInEachDirectionDoesNotStall(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "seconds of stall by seed")
+	relayedCall{rate: 110 * kbps, roundTrip: 60 * ms, senderCount: 2}.requireMovingPicture(t)
+}
+
 func TestStreamsAreRequestedOnlyIfTheLinkDoesNotExplainTheRate(t *testing.T) {
 	for name, test := range map[string]struct {
 		rate, policedRate wire.Bitrate
@@ -136,23 +142,33 @@ func TestSatelliteCallAndExpertLeaveAShaperOfUDP(t *testing.T) {
 	}
 }
 
-// These are the seeds below 400 on which the field peer requests streams in the first 12 s.
+// measureBusySatelliteCall returns the stall time of a call between starved hosts, and whether the field peer requested streams.
+func measureBusySatelliteCall(t *testing.T, seed uint64) (stallTime time.Duration, hasStreams bool) {
+	s := newSimulation(t, seed)
+	started := relayedCall{rate: 128 * kbps, roundTrip: 600 * ms}.startSession(s)
+	for _, peer := range started.listPeers() {
+		peer.host = s.startBusyHost(hostLoad{pauseTime: 20 * ms, runTime: 200 * ms})
+	}
+	started.camera.varyFrameSizes()
+	s.RunFor(corpusWarmUpTime + time.Minute)
+	return started.camera.summarizeSince(corpusWarmUpTime).stallTime, started.fallbacks.isRequested[wire.Role_FIELD]
+}
+
+// On these seeds, the first overflow lowers the rate to under a quarter of the link's.
 func TestBusyPeersOnASatelliteLinkOf128KbpsDoNotStall(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "seconds of stall after a request for streams")
 	for _, seed := range []uint64{166, 234, 361} {
-		s := newSimulation(t, seed)
-		started := relayedCall{rate: 128 * kbps, roundTrip: 600 * ms}.startSession(s)
-		for _, peer := range started.listPeers() {
-			peer.host = s.startBusyHost(hostLoad{pauseTime: 20 * ms, runTime: 200 * ms})
-		}
-		started.camera.varyFrameSizes()
-		s.RunFor(corpusWarmUpTime + time.Minute)
-		cause := "without a request for streams"
-		if started.fallbacks.isRequested[wire.Role_FIELD] {
-			cause = "after a request for streams"
-		}
-		stallTime := started.camera.summarizeSince(corpusWarmUpTime).stallTime
-		assert.Less(t, stallTime.Seconds(), 2.0, "seconds of stall %s on seed %d", cause, seed)
+		stallTime, hasStreams := measureBusySatelliteCall(t, seed)
+		assert.False(t, hasStreams, "streams were requested on seed %d", seed)
+		assert.Less(t, stallTime.Seconds(), 2.0, "seconds of stall on seed %d", seed)
+	}
+}
+
+func TestBusyPeersOnASatelliteLinkOf128KbpsStallOnNoSeed(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "seconds of stall")
+	for seed := range uint64(40) {
+		stallTime, _ := measureBusySatelliteCall(t, seed)
+		require.Zero(t, stallTime.Seconds(), "seconds of stall on seed %d", seed)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	minTrialDuration, maxTrialDuration = 30 * time.Second, 16 * time.Minute
 	// maxIncomingLoss is the share of missing packets above which their receiver opens streams too.
 	maxIncomingLoss = 0.4
+	// A link below maxOverflowedRate loses more than maxInheritedLoss of the start rate of 400 kbit/s.
+	maxOverflowedRate = 300_000
 	// throttlingCost exceeds the costs of a stream to a standby relay.
 	throttlingCost = 500 * time.Millisecond
 )
@@ -100,12 +102,20 @@ func (r *Route) isLimitedByLink() bool {
 	return !r.IsStream() && linkRate >= narrowRate && linkRate < linkRateErrorGain*r.Estimator.GetRate()
 }
 
+// isSlowLongLink reports whether the start rate overflows the link for a long round trip. That loss lowers
+// the route's rate far below the link's, so isLimitedByLink is false for a while.
+func (r *Route) isSlowLongLink() bool {
+	roundTrip, _ := r.GetDelays()
+	linkRate := r.Estimator.GetLinkRate()
+	return roundTrip > narrowDelay && linkRate >= narrowRate && linkRate < maxOverflowedRate
+}
+
 // isPoliced reports whether the uplink of a UDP route has lost packets without a queue from its first
 // payload on. It uses the loss of the whole uplink, because the payload alternates among lossy routes.
 func (r *Route) isPoliced() bool {
 	trial := &r.uplink.trial
 	return trial.deliveredTime < throttlingTimeout && trial.duration == 0 && !r.IsStream() &&
-		r.uplink.loss.GetRatio(0) > maxInheritedLoss && !r.isLimitedByLink() &&
+		r.uplink.loss.GetRatio(0) > maxInheritedLoss && !r.isLimitedByLink() && !r.isSlowLongLink() &&
 		r.Estimator.GetStandingQueue() < overdueTimeout && r.Estimator.GetRoundTrip() <= lateRoundTrip
 }
 
