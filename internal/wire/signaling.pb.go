@@ -476,6 +476,8 @@ type Hello struct {
 	UnfinishedTransfers []uint64 `protobuf:"fixed64,6,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
 	// The session version that this store held when the instance started. If a restore has lost it, the session ends.
 	StoredVersion uint64 `protobuf:"varint,7,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
+	// Update.created_at_ms of the session that stored_version belongs to; 0 if unknown.
+	StoredCreatedAtMs int64 `protobuf:"varint,50,opt,name=stored_created_at_ms,json=storedCreatedAtMs,proto3" json:"storedCreatedAtMs,omitempty"`
 	// The peer sends a location once it knows of several regions, so the leader may wait briefly for it.
 	MeasuresRegions bool `protobuf:"varint,8,opt,name=measures_regions,json=measuresRegions,proto3" json:"measuresRegions,omitempty"`
 	// The peer handles ServerMessage.page, and sends ClientMessage.received_record_count at once for each page.
@@ -539,6 +541,13 @@ func (x *Hello) GetUnfinishedTransfers() []uint64 {
 func (x *Hello) GetStoredVersion() uint64 {
 	if x != nil {
 		return x.StoredVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetStoredCreatedAtMs() int64 {
+	if x != nil {
+		return x.StoredCreatedAtMs
 	}
 	return 0
 }
@@ -1745,6 +1754,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.SocketSequence = m.SocketSequence
 	r.SessionKnown = m.SessionKnown
 	r.StoredVersion = m.StoredVersion
+	r.StoredCreatedAtMs = m.StoredCreatedAtMs
 	r.MeasuresRegions = m.MeasuresRegions
 	r.AcceptsPages = m.AcceptsPages
 	r.DatesStart = m.DatesStart
@@ -2514,6 +2524,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.TunnelKey, that.TunnelKey) {
+		return false
+	}
+	if this.StoredCreatedAtMs != that.StoredCreatedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3715,6 +3728,13 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StoredCreatedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredCreatedAtMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.TunnelKey != nil {
 		size, err := m.TunnelKey.MarshalToSizedBufferVT(dAtA[:i])
@@ -5337,6 +5357,7 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.TunnelKey.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.StoredCreatedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6580,6 +6601,15 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredCreatedAtMs", wireType)
+			}
+			m.StoredCreatedAtMs = 0
+			m.StoredCreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
