@@ -142,7 +142,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
 			Instance: config.Instance, SessionKnown: state.SessionKnown,
 			UnfinishedTransfers: transfer.ListUnfinished(state), StoredVersion: state.SessionVersion,
-			MeasuresRegions: true, AcceptsPages: true, DatesStart: true,
+			StoredCreatedAtMs: state.SessionCreatedAtMs, MeasuresRegions: true, AcceptsPages: true, DatesStart: true,
 		}),
 		control:     control.NewExchange(config.GetPossibleSleep),
 		authority:   authority.New(config.Role),

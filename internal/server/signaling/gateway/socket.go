@@ -198,6 +198,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		Sequence: hello.SocketSequence, SessionKnown: hello.SessionKnown, TokenIssuedAt: claims.IssuedAt.Unix(),
 		Subject: wire.TruncateText(claims.Subject, token.MaxSubjectBytes), StoredVersion: hello.StoredVersion,
 		Site: wire.TruncateText(claims.Site, token.MaxSubjectBytes), DatesStart: hello.DatesStart,
+		StoredCreatedAtMs: hello.StoredCreatedAtMs,
 	}
 	if !hello.SessionKnown {
 		s.identity.Shedding = g.overload.getShedding(now)

@@ -133,9 +133,10 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 		return true
 	}
 	isAhead := session.state.HasLost(forward.KnownVersion, forward.Report.GetEpoch())
+	isStoreOfEarlierSession := identity.StoredCreatedAtMs != 0 && identity.StoredCreatedAtMs < session.state.CreatedAtMs
 	// Any other version than the current instance's may belong to a deleted session of this ID, unless it was skipped.
-	isRolledBack := isCurrent && isAhead ||
-		session.state.HasSkipped(forward.KnownVersion) || session.state.HasSkipped(identity.StoredVersion)
+	isRolledBack := isCurrent && isAhead || session.state.HasSkipped(forward.KnownVersion) ||
+		!isStoreOfEarlierSession && session.state.HasSkipped(identity.StoredVersion)
 	// The end itself may have reused the version that the peer knows.
 	if isAhead && session.state.HasEnded() || session.state.EndReason == wire.Reason_REGISTRY_ROLLED_BACK {
 		forward.KnownVersion = 0

@@ -115,3 +115,14 @@ func TestRollbackCommandEndsTheSessionOfARestartedPeerThatSawALostCommit(t *test
 	field.hello.StoredVersion = field.knownVersion
 	require.Equal(t, wire.Reason_REGISTRY_ROLLED_BACK, field.restart().endReason)
 }
+
+func TestStoredVersionOfAnEarlierSessionIsNoLostCommit(t *testing.T) {
+	for offsetMs, expected := range map[int64]wire.Reason{-1: 0, 0: wire.Reason_REGISTRY_ROLLED_BACK, 1: wire.Reason_REGISTRY_ROLLED_BACK} {
+		f := newFixture(t, Policy{})
+		field, _ := f.joinSession()
+		f.loseCommits(true, func() {})
+		field.hello.StoredVersion = field.knownVersion + 5
+		field.hello.StoredCreatedAtMs = f.inspectSession(field.sessionID).State.CreatedAtMs + offsetMs
+		require.Equal(t, expected, field.restart().endReason, "offset %d ms", offsetMs)
+	}
+}

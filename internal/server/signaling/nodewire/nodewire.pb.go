@@ -508,7 +508,8 @@ type Socket struct {
 	// The token's "sub" claim.
 	Subject string `protobuf:"bytes,9,opt,name=subject,proto3" json:"subject,omitempty"`
 	// As in the hello.
-	StoredVersion uint64 `protobuf:"varint,10,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
+	StoredVersion     uint64 `protobuf:"varint,10,opt,name=stored_version,json=storedVersion,proto3" json:"storedVersion,omitempty"`
+	StoredCreatedAtMs int64  `protobuf:"varint,50,opt,name=stored_created_at_ms,json=storedCreatedAtMs,proto3" json:"storedCreatedAtMs,omitempty"`
 	// The token's "site" claim.
 	Site string `protobuf:"bytes,15,opt,name=site,proto3" json:"site,omitempty"`
 	// As in the hello.
@@ -594,6 +595,13 @@ func (x *Socket) GetSubject() string {
 func (x *Socket) GetStoredVersion() uint64 {
 	if x != nil {
 		return x.StoredVersion
+	}
+	return 0
+}
+
+func (x *Socket) GetStoredCreatedAtMs() int64 {
+	if x != nil {
+		return x.StoredCreatedAtMs
 	}
 	return 0
 }
@@ -2201,6 +2209,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.Shedding = m.Shedding
 	r.Subject = m.Subject
 	r.StoredVersion = m.StoredVersion
+	r.StoredCreatedAtMs = m.StoredCreatedAtMs
 	r.Site = m.Site
 	r.DatesStart = m.DatesStart
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
@@ -2951,6 +2960,9 @@ func (this *Socket) EqualVT(that *Socket) bool {
 		return false
 	}
 	if this.UncheckedSocketLimit != that.UncheckedSocketLimit {
+		return false
+	}
+	if this.StoredCreatedAtMs != that.StoredCreatedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4237,6 +4249,13 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StoredCreatedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredCreatedAtMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.UncheckedSocketLimit != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UncheckedSocketLimit))
@@ -6138,6 +6157,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.DatesStart)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UncheckedSocketLimit)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.StoredCreatedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7538,6 +7558,15 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UncheckedSocketLimit = 0
 			m.UncheckedSocketLimit, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredCreatedAtMs", wireType)
+			}
+			m.StoredCreatedAtMs = 0
+			m.StoredCreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
