@@ -204,7 +204,27 @@ func (s *Session) excludeHistory(freeze *wire.Freeze) bool {
 			mayBeRecorded = true
 		}
 	}
+	if freeze.SpansRestart {
+		s.excludeAbsences(freeze)
+	}
 	return !mayBeRecorded || s.isRecordable(freeze)
+}
+
+// excludeAbsences shortens freeze to the part after every absence that ends in it. An instance on
+// another device does not know of an absence, so its first freeze spans that.
+func (s *Session) excludeAbsences(freeze *wire.Freeze) {
+	var returnTimesMs []int64
+	for _, absence := range s.Freezes.GetAbsences() {
+		returnTimesMs = append(returnTimesMs, absence.GetEndedAtMs())
+	}
+	if open := s.Freezes.GetOpen(); open.GetAbsenceMs() > 0 {
+		returnTimesMs = append(returnTimesMs, open.StartedAtMs)
+	}
+	for _, returnedAtMs := range returnTimesMs {
+		if returnedAtMs <= freeze.GetEndedAtMs()+sameStartToleranceMs {
+			excludeBefore(freeze, returnedAtMs)
+		}
+	}
 }
 
 func (m *mutation) recordUnrecordedPart(freeze *wire.Freeze) {
