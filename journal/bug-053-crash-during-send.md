@@ -25,4 +25,4 @@ worker script of an earlier release would not.
 
 **Cost.** An offer leaves one state write later. As in Go, it also leaves if that write fails, and `sendFile` rejects unless `localStorage` has taken the state.
 
-**Test.** `web/test/browser/early-offer.test.ts`.
+**Test.** `web/test/browser/slow-store.test.ts`.

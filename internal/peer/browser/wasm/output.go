@@ -29,6 +29,10 @@ func (p *peer) StartOperation(operation transfer.Operation) {
 		} else {
 			result = p.executor.Execute(operation)
 		}
+		if operation.IsLast && operation.Kind == transfer.CloseSource {
+			// The removal in TransferProgressed fails if a read that was still running has the copy open.
+			p.removeSource(operation.Transfer)
+		}
 		engineMutex.Lock()
 		defer engineMutex.Unlock()
 		p.engine.HandleOperationResult(getTime(), result)
