@@ -73,6 +73,17 @@ to report it, but its instance ended first; after a leave it had also told the l
 the session's end, and leaves the estimate in place if the description came too late to be dated. `TestFreezeJustBeforeALeaveIsRecordedWithoutTheExpertsSignaling` shows both.
 The cost: if that report overtakes the one of an expert with signaling, the record is `estimated` and has no routes.
 
+## Just after an expert's return
+
+Found by an independent model tester. `TestPictureAfterARestartIsNoFreezeWithoutTheExpertsSignaling` shows both.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An absence of 20 s was also a freeze, if the call ended within 0.6 s of the first picture on another device | That device knows of no absence, so its first freeze spans it. The field peer relayed that, and the registry subtracted only freezes | It also subtracts absences, including that of the open estimate |
+| 25 s of moving picture were a freeze, if the expert lost signaling at its first picture | The leader ignored the field peer's later picture in a freeze that spans a restart | It takes that picture, and first records any absence |
+
+**Cost.** If only the leader knew the start of that restart's freeze, and the expert never has signaling again, the freeze has no record.
+
 ## Clocks
 
 The store, the leader's estimate and the earlier records were all dated by wall clocks, and are compared with each other. Nodes correct only differences above 10 s, and no step that they share.

@@ -119,3 +119,6 @@ that restart. Its bound on their rate still starts with the drain.
 The mutant "an attempt begins without comparing epochs" survived in 2 of 13 runs. The checker can catch it only if a stale request reaches the registry, and the
 scenario produced one only when a field peer asked just before it learned of the expert's attempt. Blocking both directions produced none. Two added sessions now have
 a round trip of 4 s during their stall, so the requests always cross: both showed the violation in 20 of 20 runs, and the unmodified product passed 20 of 20.
+
+The other mutants need no race. In nine or ten runs on four busy cores, each of those eleven had the same number of violations every time, from 1 to 83, and this one had 3 to 5.
+The simulation caught its 18 mutants by seed 132 at the latest, of 5,000 that it may try.

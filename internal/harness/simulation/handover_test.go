@@ -113,6 +113,21 @@ func TestMuteThatReachesNobodyOverridesAnOlderUnmuteOnTheNextDevice(t *testing.T
 	})
 }
 
+func TestMuteWhoseReplyIsLostDoesNotReturnAfterAnUnmuteOnAnotherDevice(t *testing.T) {
+	knownissue.ExpectFailure(t, "the committed mute has returned")
+	runOnTwoDevices(func(sim *simulator, s *session, openDevice func(int)) {
+		s.field.setMutedAndPaused(false)
+		s.field.getNewestInstance().isSignalingBlocked = true
+		s.field.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
+		sim.RunFor(time.Second)
+		require.True(t, sim.cluster.readSession(s.id).GetPeer(wire.Role_FIELD).Intent.GetMuted())
+		openDevice(1)
+		s.field.setMutedAndPaused(false)
+		openDevice(0)
+		assert.False(t, s.field.getNewestInstance().settings.Local.Muted, "the committed mute has returned")
+	})
+}
+
 func TestMuteOnTheFirstDeviceYieldsToALaterUnmuteOnTheSecond(t *testing.T) {
 	for _, commitsFirst := range []bool{true, false} {
 		for _, restarts := range []bool{true, false} {

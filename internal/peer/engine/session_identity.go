@@ -64,9 +64,22 @@ func (e *Engine) checkSessionIdentity(update *wire.Update) bool {
 		e.state.markChanged()
 	}
 	if e.inherited = (inheritedState{}); isRecreated {
+		earlier := e.intents.GetLocal()
 		e.discardEarlierSession(inherited)
+		// The registry remembers a session that it has deleted. Any other may have been lost in a restore while it ran.
+		if update.CreatedAtMs != 0 && update.MinTokenIssuedAt == 0 && !earlier.Left {
+			e.keepMuteAndPause(earlier)
+		}
 	}
 	return e.lifecycle < stopped
+}
+
+func (e *Engine) keepMuteAndPause(earlier *wire.Intent) {
+	for _, setting := range [...]wire.Setting{wire.Setting_MUTE, wire.Setting_PAUSE_VIDEO} {
+		if hasSetting(earlier, setting) {
+			e.intents.Apply(&wire.Action{Setting: setting, Value: true})
+		}
+	}
 }
 
 // isRecreatedSession reports whether update and the persisted state belong to different sessions.

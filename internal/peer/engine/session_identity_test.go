@@ -37,12 +37,25 @@ func TestRecreatedSessionInheritsNoPendingActionOrOffer(t *testing.T) {
 
 		second := first.startSuccessor()
 		require.NoError(t, second.ApplyAction(second.now, &wire.Action{Setting: wire.Setting_MUTE, Value: true}))
-		second.receiveRegistration(&wire.Update{CreatedAtMs: createdAtMs}, generation, nil)
+		second.receiveRegistration(&wire.Update{CreatedAtMs: createdAtMs, MinTokenIssuedAt: createdAtMs}, generation, nil)
 		second.runUntilIdle()
 		require.False(t, second.settings.Local.VideoPaused)
 		require.True(t, second.settings.Local.Muted)
 		require.Empty(t, second.listProposedChanges())
 		require.Contains(t, second.listReportedStates(), wire.TransferState_TRANSFER_FAILED)
+	}
+}
+
+func TestMuteAndPauseOutlastASessionOfWhichTheRegistryHasNoTrace(t *testing.T) {
+	first := startStoredInstance(t, t.TempDir())
+	first.receiveRegistration(&wire.Update{CreatedAtMs: 1}, 1, &wire.Intent{Generation: 1, Muted: true, VideoPaused: true})
+	first.runUntilIdle()
+
+	second := first.startSuccessor()
+	second.receiveRegistration(&wire.Update{CreatedAtMs: 2}, 1, nil)
+	second.runUntilIdle()
+	for _, local := range []*wire.Intent{second.settings.Local, second.startSuccessor().settings.Local} {
+		require.True(t, local.Muted && local.VideoPaused, "the choices are %v", local)
 	}
 }
 

@@ -99,7 +99,11 @@ func (s *session) trackPicture(now time.Time) {
 		s.handlePictureReport(expert)
 	}
 	// The field peer has heard of a later picture. The expert reports that freeze when it has signaling again.
-	if p.isFrozen() && !p.spansRestart && s.isExpertSilent(now) && field.pictureShownAt.Sub(p.frozenAt) > wire.MinFreezeDuration {
+	if p.isFrozen() && s.isExpertSilent(now) && field.pictureShownAt.Sub(p.frozenAt) > wire.MinFreezeDuration {
+		if p.followsAbsence {
+			// Only the leader may know of the absence.
+			p.ended = s.buildEstimate(p.frozenAt, wire.FreezeEnd_EXPERT_RETURNED)
+		}
 		p.setMovedAt(field.pictureShownAt)
 	}
 	// The next leader could not learn from a silent expert for how long it has waited.

@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
+)
+
+// runUntilNextPicture returns just after the expert has shown one more picture.
+func (s *session) runUntilNextPicture(t *testing.T) {
+	count, deadline := len(s.pictures), s.simulator.Now()+joinDuration
+	for len(s.pictures) == count {
+		require.Less(t, s.simulator.Now(), deadline, "no picture follows")
+		s.simulator.RunFor(10 * time.Millisecond)
+	}
+}
+
+// closeExpert closes the expert's program, and opens it after duration, on an empty disk if changesDevice.
+func (s *session) closeExpert(duration time.Duration, changesDevice bool) {
+	expert := s.expert.getNewestInstance()
+	expert.handleEvent(expert.engine.Close)
+	s.simulator.RunFor(100 * time.Millisecond)
+	s.expert.crashDevice(false)
+	if s.simulator.RunFor(duration); changesDevice {
+		s.expert.disks = append(s.expert.disks, memoryfs.New(s.simulator.Random))
+	}
+	s.expert.startInstance()
+}
+
+func TestPictureAfterARestartIsNoFreezeWithoutTheExpertsSignaling(t *testing.T) {
+	for _, absence := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		for _, changesDevice := range []bool{false, true} {
+			for _, callDuration := range []time.Duration{400 * time.Millisecond, 2 * time.Second, 25 * time.Second} {
+				for _, hasSignaling := range []bool{false, true} {
+					name := fmt.Sprintf("absence=%v,device=%t,call=%v,signaling=%t", absence, changesDevice, callDuration, hasSignaling)
+					t.Run(name, func(t *testing.T) {
+						runSession(t, func(sim *simulator, s *session) {
+							sim.RunFor(joinDuration)
+							s.closeExpert(absence, changesDevice)
+							if s.runUntilNextPicture(t); !hasSignaling {
+								defer s.expert.impairLinks(bothDirections, signalingBlackout)()
+							}
+							sim.runFault(callDuration, s.field.leaveCall)
+							sim.RunFor(15 * time.Second)
+							var totalMs uint32
+							for _, record := range s.listFreezeRecords() {
+								totalMs += record.DurationMs
+							}
+							assert.InDelta(t, absence.Milliseconds(), totalMs, 3000, "the records are %v", s.listFreezeRecords())
+							assert.Less(t, sim.cluster.readSession(s.id).Freezes.GetTotalMs(), uint64(5000), "the total of the freezes")
+						})
+					})
+				}
+			}
+		}
+	}
+}
