@@ -31,3 +31,13 @@ peers away. A drain checks again afterwards, and is undone if no other node is r
 **Cost.** One more request before a change, and 0.75 s for each skipped node.
 
 **Test.** `TestClusterCommandsSkipNodesThatAreNoMembers`.
+
+## Three unclear outcomes
+
+**Found by** an independent model tester.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| On three nodes after a mistyped `add`, the removal of a real node waits for the mistyped one. Removing that one was refused with "add the replacement first" | The refusal names the unfinished removal, which `add` cancels. The wait stays, since the added node may only be late, and the shards keep working | `TestRemovalThatWaitsForAMistypedMemberCanBeUndone` |
+| A `cluster remove` that timed out did not say that the removal continues | It says so | `TestMemberChangeThatTimesOutSaysThatItContinues` |
+| `generate` accepted a `session-retention` of 4 s, which the nodes refuse | The setting's parser has the minimum, as has that of `session-idle-timeout` | `TestInvalidClusterFileWritesNothing` |

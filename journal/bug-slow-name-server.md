@@ -13,3 +13,6 @@
 **Cost.** While lookups are slow, the first connection takes one of them longer, and a changed address up to two.
 
 **Test.** `TestRedialsConnectWhileLookupsOutlastTheDialTimeout`.
+
+The operator's commands had the same fault with their 4 s, and do not redial. They now dial once more, for up to 14 s, if the lookup timed out; see `TestDialOutlastsASilentNameServerButNotASilentNode`.
+Peers already ask the further name servers themselves.

@@ -1,11 +1,18 @@
 package main
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/galewright/galewright/internal/server/keys"
 )
 
 func TestSecretFlagSourcesAndEncodings(t *testing.T) {
@@ -30,4 +37,41 @@ func TestSecretFlagSourcesAndEncodings(t *testing.T) {
 			require.Equal(t, "key", secret)
 		})
 	}
+}
+
+func TestRunningCommandTrustsAnAuthorityAddedToItsFile(t *testing.T) {
+	knownissue.ExpectFailure(t, "the added authority is not trusted")
+	earlier, err := keys.GenerateAuthority("earlier")
+	require.NoError(t, err)
+	added, err := keys.GenerateAuthority("added")
+	require.NoError(t, err)
+	earlierAuthority, err := keys.ParseAuthority(earlier)
+	require.NoError(t, err)
+	addedAuthority, err := keys.ParseAuthority(added)
+	require.NoError(t, err)
+	issued, err := addedAuthority.IssueCertificate("node", []string{"127.0.0.1"}, x509.ExtKeyUsageServerAuth)
+	require.NoError(t, err)
+	certificate, err := tls.X509KeyPair([]byte(issued), []byte(issued))
+	require.NoError(t, err)
+	server := httptest.NewUnstartedServer(nil)
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	server.StartTLS()
+	defer server.Close()
+
+	path := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, os.WriteFile(path, []byte(earlierAuthority.EncodeCertificate()), 0o600))
+	running, err := loadClientTLS(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(earlierAuthority.EncodeCertificate()+addedAuthority.EncodeCertificate()), 0o600))
+	restarted, err := loadClientTLS(path)
+	require.NoError(t, err)
+	connect := func(config *tls.Config) error {
+		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), config)
+		if err == nil {
+			_ = conn.Close() // Only the handshake matters.
+		}
+		return err
+	}
+	require.NoError(t, connect(restarted))
+	require.NoError(t, connect(running), "the added authority is not trusted")
 }

@@ -159,11 +159,20 @@ func (s *signalingSettings) defineLimits(set *settings.Set) {
 		&s.node.IdleTimeout,
 		"session-idle-timeout",
 		leader.DefaultIdleTimeout.String(),
-		settings.ParseDuration,
+		parseSessionDuration,
 		"`DURATION` without either peer after which a session expires",
 	)
-	settings.Add(set, &s.node.Retention, "session-retention", leader.DefaultRetention.String(), settings.ParseDuration,
+	settings.Add(set, &s.node.Retention, "session-retention", leader.DefaultRetention.String(), parseSessionDuration,
 		"`DURATION` for which an ended session is kept, and greatest age of a token that creates its session")
+}
+
+// parseSessionDuration has the minimum of [leader.Policy.ValidateLimits], because "galewright generate" only parses.
+func parseSessionDuration(text string) (time.Duration, error) {
+	duration, err := settings.ParseDuration(text)
+	if err == nil && duration < wire.HealthLease {
+		err = fmt.Errorf("the duration must be at least %v", wire.HealthLease)
+	}
+	return duration, err
 }
 
 func (c *config) parseTokenKeyFile(text string) (file keys.TokenKeyFile, err error) {

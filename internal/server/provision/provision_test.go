@@ -120,6 +120,8 @@ func TestInvalidClusterFileWritesNothing(t *testing.T) {
 		{"10.0.1.1", `"10.0.1.1:3478"`, "relay.nodes[0].host"},
 		{"zone:", "rack:", "line 5: field rack not found"},
 		{"max-sockets: 10", "max-socket: 10", "cluster.yaml:3: max-socket: unknown key"},
+		{"max-sockets: 10", "session-retention: 4s", "must be at least 5s"},
+		{"max-sockets: 10", "session-idle-timeout: 4s", "must be at least 5s"},
 		{`":9001"`, "9001", `cluster.yaml:6: listen-mesh: invalid value "9001"`},
 	} {
 		err := generateCluster(t, strings.Replace(sampleCluster, edit.original, edit.replacement, 1))

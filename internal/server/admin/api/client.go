@@ -20,6 +20,8 @@ const (
 	RequestTimeout = 25 * time.Second
 	// dialTimeout allows two retransmissions before the next node is tried.
 	dialTimeout = 4 * time.Second
+	// slowLookupTimeout lets a resolver wait 5 s for each of two silent name servers.
+	slowLookupTimeout = 10*time.Second + dialTimeout
 	// maxRedirectCount is the default of package http.
 	maxRedirectCount = 10
 )
@@ -38,7 +40,7 @@ type Client struct {
 // NewClient returns a client of at least one node. A nil tlsConfig trusts the system's certificate authorities.
 func NewClient(urls []string, apiKey string, tlsConfig *tls.Config) (*Client, error) {
 	transport := NewTransport(2 * RequestTimeout)
-	transport.TLSClientConfig, transport.DialContext = tlsConfig, (&net.Dialer{Timeout: dialTimeout}).DialContext
+	transport.TLSClientConfig, transport.DialContext = tlsConfig, limitDialTime(new(net.Dialer).DialContext)
 	// Many concurrent calls share connections and stay below a node's request limit.
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = transport.MaxIdleConns, transport.MaxIdleConns
 	client := &Client{
@@ -52,6 +54,24 @@ func NewClient(urls []string, apiKey string, tlsConfig *tls.Config) (*Client, er
 		client.URLs = append(client.URLs, strings.TrimSuffix(text, "/"))
 	}
 	return client, nil
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// limitDialTime gives dial dialTimeout, and then slowLookupTimeout if that expired during the name lookup.
+func limitDialTime(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialWithin := func(timeout time.Duration) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			return dial(ctx, network, address)
+		}
+		conn, err := dialWithin(dialTimeout)
+		if failure, isDNSError := errors.AsType[*net.DNSError](err); isDNSError && failure.IsTimeout {
+			return dialWithin(slowLookupTimeout)
+		}
+		return conn, err
+	}
 }
 
 // NewTransport returns the default transport with HTTP/2 pings. Without them, a request that times

@@ -179,7 +179,10 @@ func (c *Client) changeMember(ctx context.Context, method, idText string, body a
 	if err != nil {
 		return 0, err
 	}
-	return id, c.retryChange(ctx, method, fmt.Sprint("/v1/cluster/nodes/", id), body)
+	if err = c.retryChange(ctx, method, fmt.Sprint("/v1/cluster/nodes/", id), body); err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("stopped waiting for the change of node %d, which continues if it has begun: %w", id, err)
+	}
+	return id, err
 }
 
 // retryChange sends an idempotent request to a member, for as long as its error is retryable.

@@ -70,13 +70,16 @@ func (c *Core) RemoveMember(id NodeID) *MembershipChange {
 			return nil
 		}
 		member.Leaving = true
-		if countActiveMembers(topology) < minResizableMemberCount {
-			return fmt.Errorf(
-				"%w: at least %d nodes must remain; add the replacement first", ErrInvalidMembership,
-				minResizableMemberCount,
-			)
+		if countActiveMembers(topology) >= minResizableMemberCount {
+			return nil
 		}
-		return nil
+		remedy := "add the replacement first"
+		for _, other := range topology.Members {
+			if other.Leaving && other != member {
+				remedy = fmt.Sprintf("node %d is being removed too, and adding it again cancels that", other.Id)
+			}
+		}
+		return fmt.Errorf("%w: at least %d nodes must remain; %s", ErrInvalidMembership, minResizableMemberCount, remedy)
 	}
 	return &MembershipChange{core: c, id: c.random.Uint64(), edit: edit, leaving: uint64(id)}
 }
