@@ -10,11 +10,14 @@ In the ninth it gave a root in which every name was missing. Either way the inst
 space had been freed. The earlier tests only reloaded the page, and the index then stays open.
 
 **Fix.** That error now means that storage is unreadable. A root that looks empty is checked by creating the top directory, which gives the same error. If the record cannot be read either,
-`connect` rejects, as it already did for unfinished transfers, and the call page starts the call by itself once there is space. The functions for stored files reject too.
+and the session has written files, `connect` rejects, as it already did for unfinished transfers, and the call page starts the call by itself once there is space. The functions for stored files reject too.
 
 The first attempt kept the old behaviour for an origin whose `navigator.storage.estimate()` showed no files. The transfer still failed, because that estimate needs the index too.
+The second rejected every session. An independent model tester showed that a full disk then prevented any new call, in a new origin even after space had been freed. So a session's first
+file now creates an empty cache, whose name Chromium could read in 6 of 6 such starts.
 
-**Cost.** A call cannot start in such a browser until some space is free, even the first call of an origin, which has nothing to lose. Each lookup of a missing top directory also lists the root.
+**Cost.** A call that has had files cannot start in such a browser until some space is free. The cache's name is not synced, so a power loss just after the first file can erase it, and an earlier
+release wrote none; such a session fails its transfers as before. Each lookup of a missing top directory also lists the root.
 Firefox continued its transfer in the same run, and is unchanged.
 
 **Test.** "a browser that opens neither IndexedDB nor OPFS takes no stored file for missing" in `web/test/browser/session-store.test.ts` replays both answers, since a real disk gives them only by chance.

@@ -2,6 +2,7 @@ import type { DBSchema, IDBPDatabase } from "idb";
 import { ignoreDenial, StorageDeniedError, StorageUnreadableError } from "./availability.js";
 import { Database, type WriteTransaction } from "./database.js";
 import { ignoreQuotaError, ignoreStorageFailure, logFailure } from "./errors.js";
+import { hasFileMarker, removeFileMarker } from "./file-marker.js";
 import { classifyEntries, openSessionDirectory, STORAGE_NAME } from "./layout.js";
 import {
   hasRecordCopies,
@@ -38,6 +39,7 @@ export async function prepareDatabase(): Promise<void> {
 
 export async function deleteInstanceRecord(key: string): Promise<void> {
   await removeRecordCopy(key);
+  await removeFileMarker(key);
   await database
     .commitDurably((transaction: Transaction): Promise<void> => transaction.objectStore(TABLE).delete(key))
     .catch(ignoreDenial);
@@ -63,10 +65,10 @@ export function readRecord(key: string): Promise<InstanceRecord | undefined> {
   );
 }
 
-/** Rejects if that is unknown, because OPFS cannot be opened. */
+/** Rejects if that is unknown, because the session has written files and OPFS cannot be opened. */
 async function hasUnfinishedTransfers(key: string): Promise<boolean> {
-  const directory = await openSessionDirectory(key).catch((error: unknown): undefined => {
-    if (error instanceof StorageUnreadableError) throw error;
+  const directory = await openSessionDirectory(key).catch(async (error: unknown): Promise<undefined> => {
+    if (error instanceof StorageUnreadableError && (await hasFileMarker(key))) throw error;
   });
   return directory !== undefined && (await classifyEntries(directory)).unfinishedNames.length > 0;
 }

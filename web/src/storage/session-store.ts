@@ -13,6 +13,7 @@ import { BLOCK_SIZE, readBlocks } from "./blob-reader.js";
 import { broadcastChange, reportFullStorage } from "./changes.js";
 import { EntryOpener, type EntryHandle } from "./entry-opener.js";
 import { cacheUntilFailure, ignoreMissing, ignoreStorageFailure, isQuotaError, logFailure } from "./errors.js";
+import { addFileMarker } from "./file-marker.js";
 import { Instance, type InstanceRecord, type VersionedState } from "./instance.js";
 import { getLockName, getTakeoverLockName, openSessionDirectory } from "./layout.js";
 import { syncEntryNames } from "./name-sync.js";
@@ -73,6 +74,8 @@ export class SessionStore {
   readonly recoverEntries: () => Promise<void> = cacheUntilFailure((): Promise<void> =>
     replayLostEntries((): Promise<void> => this.reserve.requireFreeSpace()),
   );
+
+  private readonly markFileUse: () => Promise<void> = cacheUntilFailure((): Promise<void> => addFileMarker(this.key));
 
   /** Deletes the expired logs of all sessions. */
   trimRedoLog(minAgeMs?: number): Promise<void> {
@@ -358,7 +361,10 @@ export class SessionStore {
   }
 
   private async acquireHandle(name: string, create: boolean): Promise<EntryHandle> {
-    if (!this.denial && create) await this.reserve.requireFreeSpace();
+    if (!this.denial && create) {
+      await this.reserve.requireFreeSpace();
+      void this.markFileUse().catch(logFailure("record that the session has files"));
+    }
     if (!this.denial && needsRedoLog(name)) await this.recoverEntry(name);
     const handle = await this.opener.openEntry(await this.openDirectory(create), name, create);
     try {

@@ -185,8 +185,11 @@ void describe("the storage worker", PARALLEL, (): void => {
       const page = await openWithSavedPart(environment);
       await page.evaluate(`saveText("${OTHER_DATA_NAME}", 0, "text")`);
       await page.evaluate(`saveText("0000000000000002.published", 0, '{"name":"kept.bin"}')`);
+      await waitForExpression(page, "caches.keys().then((names) => names.length === 1)");
       for (const script of FULL_DISK_SCRIPTS) {
         await page.evaluate(script);
+        // A session without files has nothing to lose, so it starts.
+        await assert.doesNotReject(page.evaluate(`takeOverInstance("expert.new")`));
         await assert.rejects(page.evaluate(`takeOverInstance("expert.store")`), /storage is unreadable/);
         await assert.rejects(
           page.evaluate('import("./index.js").then((sdk) => sdk.listStoredSessions())'),
