@@ -21,3 +21,6 @@ release wrote none; such a session fails its transfers as before. Each lookup of
 Firefox continued its transfer in the same run, and is unchanged.
 
 **Test.** "a browser that opens neither IndexedDB nor OPFS takes no stored file for missing" in `web/test/browser/session-store.test.ts` replays both answers, since a real disk gives them only by chance.
+
+**What remains (open).** A session whose files have all finished waits for space too. Removing its cache at the end of each batch would race with the next file, and was not built.
+"a session with only finished files starts in a browser that opens neither IndexedDB nor OPFS" is expected to fail.

@@ -122,3 +122,8 @@ a round trip of 4 s during their stall, so the requests always cross: both showe
 
 The other mutants need no race. In nine or ten runs on four busy cores, each of those eleven had the same number of violations every time, from 1 to 83, and this one had 3 to 5.
 The simulation caught its 18 mutants by seed 132 at the latest, of 5,000 that it may try.
+
+## Firefox's full disk on one core
+
+"firefox keeps its call and its transfers through a full disk and a reload" timed out twice while it shared four cores with another browser test and with compilers. Firefox's decoder was starved, the
+call kept recovering, and the large file had saved 1.4 and 6.1 of 8 MB after 60 s. Beside only a light test, the whole test took 37 s. It is unchanged, and needs the cores that CI gives it.

@@ -205,6 +205,17 @@ void describe("the storage worker", PARALLEL, (): void => {
       await waitForExpression(page, 'document.querySelector("#error").hidden');
     }, CHROMIUM));
 
+  test("a session with only finished files starts in a browser that opens neither IndexedDB nor OPFS", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithSavedPart(environment);
+      await page.evaluate(`saveText("0000000000000001.published", 0, "{}")`);
+      await waitForExpression(page, "caches.keys().then((names) => names.length === 1)");
+      await page.evaluate(FULL_DISK_SCRIPTS[0] ?? "");
+      await expectFailure("storage is unreadable", async (): Promise<void> => {
+        await assert.doesNotReject(page.evaluate(`takeOverInstance("expert.store")`));
+      });
+    }, CHROMIUM));
+
   test("a replay without free space blocks only the lost entry, until there is space", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const page = await openWithSavedPart(environment);
