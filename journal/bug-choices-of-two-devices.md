@@ -23,6 +23,13 @@ a round trip. The other peer now plays nothing that the passed choices forbid un
 
 Dropping a copy after any later commit was rejected too: a third device that never heard of the mute would have erased it.
 
+**Bugs of that fix**, found by an independent model tester.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A mute returned after a committed unmute and a reload | The other peer repeated it to the next instance too. Without signaling, it also took a committed mute for uncommitted | It stops at a new instance once one has answered, and forgets choices that a heartbeat no longer lists | `TestPassedMuteDoesNotReturnAfterAnUnmuteAndAReload` |
+| With about 30 paused files, no mute was passed on | The intent just filled each heartbeat | The choices go first, and the intent in parts | `TestMuteIsPassedOnBesideAnIntentThatFillsTheHeartbeat` |
+
 **Cost.** Up to 80 bytes in each heartbeat while a mute or pause is uncommitted, and for 5 s after a change of devices. Each copied action has 9 more bytes in the store.
 Where the order is unknown, the mute wins: after a delayed heartbeat, or if the first device's last unmute reached nobody. A device's own stored mute still applies on the return to it.
 All three programs must be of this release.

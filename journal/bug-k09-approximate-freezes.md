@@ -53,9 +53,14 @@ Found by independent model testers.
 
 An independent model tester suspected the mirror case, and the simulation showed it: after the leave of an expert without signaling, the leader's estimate grew
 until the session ended, and 43 s became an `approximate` record. The field peer knew of the leave and told nobody. The heartbeat that announces an expert's leave now describes
-its last freeze. The field peer reports that after 3 s, and tells the leader to drop its estimate. `TestNoFreezeFollowsTheLeaveOfAnExpertWithoutSignaling` shows it.
+its last freeze. The field peer reports that after 0.5 s, and tells the leader to drop its estimate. `TestNoFreezeFollowsTheLeaveOfAnExpertWithoutSignaling` shows it.
 
-**Cost.** If that expert's signaling returns after those 3 s, the record stays `estimated` and has no routes. The leader still presumes a waiting expert, and marks the
+The first version waited 3 s for the expert's own record, and an independent model tester showed that the freeze was lost if the field peer closed meanwhile:
+`TestFreezeUntilAnExpertsLeaveOutlivesTheTechniciansProgram`.
+
+Without any wait, the two reports would race whenever the expert has signaling.
+
+**Cost.** A crash of the field peer in that half second can lose the freeze. If its report arrives before the expert's, the record stays `estimated` and has no routes. The leader still presumes a waiting expert, and marks the
 record, if the leave reaches nobody, if its heartbeat describes a freeze over 1 s late, or if the field peer restarts.
 
 ## Freezes that only the field peer knows

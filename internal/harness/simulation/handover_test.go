@@ -128,6 +128,44 @@ func TestMuteWhoseReplyIsLostDoesNotReturnAfterAnUnmuteOnAnotherDevice(t *testin
 	})
 }
 
+func TestPassedMuteDoesNotReturnAfterAnUnmuteAndAReload(t *testing.T) {
+	for _, isCommitted := range []bool{true, false} {
+		runOnTwoDevices(func(sim *simulator, s *session, _ func(int)) {
+			s.field.setMutedAndPaused(false)
+			expert := s.expert.getNewestInstance()
+			expert.isSignalingBlocked, s.field.getNewestInstance().isUploadBlocked = isCommitted, !isCommitted
+			s.field.setMutedAndPaused(true)
+			s.field.crashDevice(false)
+			s.field.openOnDisk(memoryfs.New(sim.Random))
+			sim.RunFor(2 * time.Second)
+			require.True(t, s.field.getNewestInstance().settings.Local.Muted)
+			s.field.setMutedAndPaused(false)
+			s.field.restartProgram(0, false)
+			sim.RunFor(time.Second)
+			expert.isSignalingBlocked = false
+			sim.RunFor(15 * time.Second)
+			s.checkMutedAndPaused(t, false)
+		})
+	}
+}
+
+func TestMuteIsPassedOnBesideAnIntentThatFillsTheHeartbeat(t *testing.T) {
+	for _, transferCount := range []int{24, 28, 32, 60} {
+		runOnTwoDevices(func(sim *simulator, s *session, _ func(int)) {
+			s.field.setMutedAndPaused(false)
+			first := s.field.getNewestInstance()
+			first.isUploadBlocked = true
+			for index := range transferCount {
+				first.applyAction(choiceKey{setting: wire.Setting_PAUSE_TRANSFER, transfer: wire.TransferID(index + 1)}, true)
+			}
+			s.field.setMutedAndPaused(true)
+			s.field.crashDevice(false)
+			s.field.openOnDisk(memoryfs.New(sim.Random))
+			s.field.checkSilence(t, joinDuration)
+		})
+	}
+}
+
 func TestMuteOnTheFirstDeviceYieldsToALaterUnmuteOnTheSecond(t *testing.T) {
 	for _, commitsFirst := range []bool{true, false} {
 		for _, restarts := range []bool{true, false} {

@@ -78,6 +78,21 @@ func TestNoFreezeFollowsTheLeaveOfAnExpertWithoutSignaling(t *testing.T) {
 	}
 }
 
+func TestFreezeUntilAnExpertsLeaveOutlivesTheTechniciansProgram(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		defer s.expert.impairLinks(bothDirections, signalingBlackout)()
+		defer failMedia(sim, s.field)()
+		sim.runFault(8*time.Second, s.expert.leaveCall)
+		gaps := s.listPictureGaps(sim.Now())
+		sim.RunFor(2500 * time.Millisecond)
+		s.field.crashDevice(false)
+		defer s.field.ensureInstance()
+		sim.RunFor(time.Second)
+		require.Empty(t, compareGaps(gaps, sim.convertFreezes(s.listFreezeRecords()), nil))
+	})
+}
+
 func TestFreezesAreRecordedAfterALeaveThatAnotherDeviceVoids(t *testing.T) {
 	runOnTwoDevices(func(sim *simulator, s *session, openDevice func(int)) {
 		s.field.setMutedAndPaused(false)

@@ -55,6 +55,7 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	isCurrent := e.acceptEpoch(epoch)
 	if isCurrent || e.isAnnouncingLeave() && epoch == e.authority.GetEpoch() {
 		e.handleAnnouncement(message.Heartbeat)
+		e.handover.discardCommitted(&message)
 	}
 	if !isCurrent {
 		return
@@ -111,13 +112,14 @@ func (e *Engine) buildControl(now time.Duration) []byte {
 	if heartbeat.DeviceChoices = e.buildForwardedChoices(now); message.SizeVT() > wire.MaxControlSize {
 		heartbeat.DeviceChoices = nil
 	}
-	e.intents.FillHeartbeat(&heartbeat, wire.MaxControlSize-message.SizeVT(), e.plane.GetRemoteFeatures())
-	if heartbeat.UncommittedChoices == nil {
+	// These precede the intent, which can travel in parts.
+	if heartbeat.UncommittedChoices == nil && e.plane.GetRemoteFeatures().Has(wire.FeatureIntentReceipts) {
 		heartbeat.UncommittedChoices = e.buildUncommittedChoices(now)
 	}
 	if message.SizeVT() > wire.MaxControlSize {
 		heartbeat.UncommittedChoices = nil
 	}
+	e.intents.FillHeartbeat(&heartbeat, wire.MaxControlSize-message.SizeVT(), e.plane.GetRemoteFeatures())
 	return e.control.EncodeControl(&message)
 }
 

@@ -19,6 +19,10 @@ const maxUnreportedFreezeSize = 28
 // pictures for longer than the tolerance of a record.
 const maxWitnessDelay = time.Second
 
+// leaveRelayDelay lets the record of a leaving expert with signaling precede the field peer's copy, which has no routes.
+// It is short because the field peer's next report cancels the leader's estimate.
+const leaveRelayDelay = 500 * time.Millisecond
+
 // pictureWitness is the field peer's record of the expert's last picture. It outlives the expert's
 // instances, so that a new one can measure the freeze that its restart has caused or interrupted.
 type pictureWitness struct {
@@ -125,7 +129,7 @@ func (e *Engine) trackLeave() {
 		needsEstimate := e.expertPicture.isLate && e.expertPicture.unreported.GetUnfinished()
 		e.hasLeftWithoutFreeze = e.hasLeftWithoutFreeze || (isConfirmed || isMoving) && !needsEstimate
 	case e.config.Role == wire.Role_FIELD && e.hasExpertLeft():
-		e.freezes.RelayOverdue(e.now)
+		e.freezes.RelayDescribed(e.now - leaveRelayDelay)
 	case e.config.Role == wire.Role_EXPERT && e.lifecycle == leaving:
 		e.freezes.HandleLeave(e.now, e.authority.GetGeneration())
 	case e.config.Role == wire.Role_EXPERT && e.lifecycle == running && isRegistered:
@@ -226,6 +230,9 @@ func (e *Engine) owesFreezes() bool {
 // storeFreezes keeps for the next instance what neither the registry nor the field peer may know.
 func (e *Engine) storeFreezes() {
 	if e.config.Role != wire.Role_EXPERT {
+		if e.lifecycle == stopped && e.hasExpertLeft() {
+			e.freezes.RelayDescribed(e.now)
+		}
 		if e.storeWitness(); e.freezes.UpdateRelayState(e.now, e.state.PeerState) {
 			e.state.markChanged()
 		}

@@ -36,6 +36,13 @@ func (s *handoverState) isUnanswered(setting wire.Setting) bool {
 		slices.ContainsFunc(s.passed.choices.GetActions(), func(action *wire.Action) bool { return action.Setting == setting })
 }
 
+// discardCommitted forgets the announced choices if message, the other peer's newest control, has room for them and lacks them.
+func (s *handoverState) discardCommitted(message *wire.Control) {
+	if message.Heartbeat.UncommittedChoices == nil && message.Heartbeat.DeviceChoices == nil && message.Grant == nil {
+		s.announced = heldChoices{}
+	}
+}
+
 // buildUncommittedChoices returns this instance's own wire.Heartbeat.UncommittedChoices, or nil.
 func (e *Engine) buildUncommittedChoices(now time.Duration) *wire.DeviceChoices {
 	var actions []*wire.Action
@@ -85,6 +92,10 @@ func (e *Engine) applyPredecessorAction(action *wire.Action, chosenAt time.Durat
 // An instance on the same store has its predecessor's actions itself.
 func (e *Engine) startHandover(peer *wire.Peer) {
 	state, remote, storeID := &e.handover, e.intents.GetRemote(), peer.Instance.GetStoreId()
+	if peer.Instance.GetId() != e.remoteInstance.GetId() && state.endAt != 0 {
+		// The instance that has answered had them, and its user may have chosen since.
+		state.passed = heldChoices{}
+	}
 	isOtherStore := storeID == "" || storeID != e.remoteInstance.GetStoreId()
 	if state.announced.choices == nil || peer.Instance.GetId() == e.remoteInstance.GetId() || !isOtherStore {
 		return
