@@ -35,7 +35,8 @@ Where the order is unknown, the mute wins: after a delayed heartbeat, or if the 
 All three programs must be of this release.
 
 **Open.** A mute that has reached neither the registry nor the other peer cannot bind the next device. That device's inputs equal those of a run without the mute, in which its
-unmute must hold. The other peer also forgets the mute's date when it restarts. `TestMuteThatReachesNobodyOverridesAnOlderUnmuteOnTheNextDevice` is expected to fail.
+unmute must hold. `TestMuteThatReachesNobodyOverridesAnOlderUnmuteOnTheNextDevice` is expected to fail.
+The other peer also forgets the dated choices when it restarts. It could store them, which was not attempted: `TestUncommittedMuteBindsTheNextDeviceAfterTheOtherPeersRestart` is expected to fail.
 
 An independent model tester also found that a mute which was committed, but whose reply was lost, applies again on the return to its device after an unmute on another. The store cannot tell it from
 an uncommitted one. A fix would keep each store's last committed sequence in the registry, and each action's in the store; it was not attempted. The error is a needless mute.

@@ -89,6 +89,13 @@ Found by an independent model tester. `TestPictureAfterARestartIsNoFreezeWithout
 
 **Cost.** If only the leader knew the start of that restart's freeze, and the expert never has signaling again, the freeze has no record.
 
+Two leads of that tester were reproduced in the simulation. No fix was attempted, and their tests are expected to fail.
+
+| How it shows | Test |
+|---|---|
+| An expert returns from an absence, and changes devices within 0.5 s of its first picture, before it has reported. The absence has no record | `TestAbsenceIsRecordedIfTheExpertChangesDevicesJustAfterItsReturn` |
+| The technician's program is closed, so the session is absent, and the waiting expert is offline for over 15 s. The leader takes it to have left, and one freeze becomes two records with the right total | `TestFreezeIsOneRecordIfTheExpertGoesOfflineWhileTheTechniciansProgramIsClosed` |
+
 ## Clocks
 
 The store, the leader's estimate and the earlier records were all dated by wall clocks, and are compared with each other. Nodes correct only differences above 10 s, and no step that they share.

@@ -113,6 +113,22 @@ func TestMuteThatReachesNobodyOverridesAnOlderUnmuteOnTheNextDevice(t *testing.T
 	})
 }
 
+func TestUncommittedMuteBindsTheNextDeviceAfterTheOtherPeersRestart(t *testing.T) {
+	knownissue.ExpectFailure(t, "the mute is lost")
+	runOnTwoDevices(func(sim *simulator, s *session, openDevice func(int)) {
+		s.field.setMutedAndPaused(false)
+		s.field.getNewestInstance().isUploadBlocked = true
+		s.field.setMutedAndPaused(true)
+		s.field.crashDevice(false)
+		s.expert.restartProgram(time.Second, false)
+		sim.RunFor(time.Second)
+		openDevice(1)
+		local := s.field.getNewestInstance().settings.Local
+		require.NotZero(t, local.Generation)
+		assert.True(t, local.Muted, "the mute is lost")
+	})
+}
+
 func TestMuteWhoseReplyIsLostDoesNotReturnAfterAnUnmuteOnAnotherDevice(t *testing.T) {
 	knownissue.ExpectFailure(t, "the committed mute has returned")
 	runOnTwoDevices(func(sim *simulator, s *session, openDevice func(int)) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
 )
 
@@ -59,4 +60,32 @@ func TestPictureAfterARestartIsNoFreezeWithoutTheExpertsSignaling(t *testing.T) 
 			}
 		}
 	}
+}
+
+func TestAbsenceIsRecordedIfTheExpertChangesDevicesJustAfterItsReturn(t *testing.T) {
+	knownissue.ExpectFailure(t, "the absence has no record")
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		s.closeExpert(20*time.Second, false)
+		s.runUntilNextPicture(t)
+		sim.RunFor(200 * time.Millisecond)
+		s.expert.crashDevice(false)
+		s.expert.openOnDisk(memoryfs.New(sim.Random))
+		sim.RunFor(15 * time.Second)
+		assert.NotEmpty(t, sim.cluster.readSession(s.id).Freezes.GetAbsences(), "the absence has no record")
+	})
+}
+
+func TestFreezeIsOneRecordIfTheExpertGoesOfflineWhileTheTechniciansProgramIsClosed(t *testing.T) {
+	knownissue.ExpectFailure(t, "the freeze is split")
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		s.field.crashDevice(false)
+		sim.RunFor(4 * time.Second)
+		sim.runFault(25*time.Second, s.expert.impairLinks(bothDirections, blackout))
+		sim.runFault(5*time.Second, s.field.startInstance)
+		sim.RunFor(15 * time.Second)
+		require.NotEmpty(t, s.listFreezeRecords())
+		assert.Len(t, s.listFreezeRecords(), 1, "the freeze is split")
+	})
 }
