@@ -112,7 +112,7 @@ if the hosts pause for a mean of 20 ms and frame sizes vary.
 
 **Cost.** A policer behind such a link could be left after 5 s instead of 0.6. None of 84 simulated satellite calls behind a policer requested streams later, including 24 on a link of 256 kbit/s.
 
-**Left.** Between such busy hosts, 12% of the calls still freeze, for up to 4.4 s of 60, as they did before. That was not traced, and the simulation never reached the 22 s of the real call.
+**Left.** Between such busy hosts, 12% of the calls still freeze, for up to 4.4 s of 60, as they did before. So did 4 of 18 real calls, for up to 6.2 s. That was not traced, and the simulation never reached the 22 s of the real call.
 
 **Tests.** `TestBusyPeersOnASatelliteLinkOf128KbpsDoNotStall`. `TestBusyPeersOnASatelliteLinkOf128KbpsStallOnNoSeed` is expected to fail.
 

@@ -37,3 +37,5 @@ An independent model tester followed "the first case that applies", and forced a
 **Fix.** It now begins with a copy of the file, and prefers the newer source. The command is unchanged, and still replaces such a file.
 
 **Rejected.** A refusal for sessions that the new backup lacks cannot tell a lost session from a deleted one once a shard's tombstones are full, as they are in a busy cluster.
+
+**Test.** `TestBackupOfAnOlderStateReplacesNoNewerOne` is expected to fail.

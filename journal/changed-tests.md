@@ -163,3 +163,17 @@ A model read these changes afterwards, without having seen them made. It is not 
 | `TestInterruptedReceiverStillConnectsAfterItsSessionIsDeleted` | Its store has a partial file, and the receiver must reach a node, not only open the store | Stricter. A second test covers the store without a file. Neither publishes a file |
 | The mute on full storage | Covers the pause and the unmute too | Stricter, now that an orderly close of the session before the loss is removed again. A start on full storage is muted anyway, so only the mute and the unmute together show that a choice is stored |
 | "a chat message is not confirmed while storage is full" | Resumes the video first | As strict. A first start on full storage is paused |
+
+## Review by an independent model
+
+| Test | Change | Verdict |
+|---|---|---|
+| A phone at the start; busy peers at 128 kbit/s; the paused picture in an outage | They must pass. What remains has its own expected failure | Stricter |
+| The real-time expected failures | They pass only if four trials do | Stricter |
+| "an expired redo log frees its space" | A write must fail first, and the test polls | Looser, and justified: the earlier deletion was the data loss |
+| The stored choices of a reused session ID | The registry has the earlier session's tombstone | Narrower. Without one, a mute or pause now stays, which a second test requires |
+| `TestDrainMovesSessionsWithoutStall` | Counts admissions from the relay's restart | A slightly looser lower bound, and justified: the earlier window was wrong |
+| The retry after a full node; the mutants' scenario | Five nodes in 1 s; two more sessions | As strict or stricter |
+| `TestQueueKeepsLongestFreezesUntilTheyAreApplied`, `TestNextInstanceReportsStoredFreezesOnItsOwnClock`, `TestPauseOnAnotherDeviceStopsTheFirstWithoutARegistry` | Replaced by `TestQueueLosesNoFrozenTime`, `TestNextInstanceDatesStoredFreezesWhateverItsWallClock` and `TestMuteAndPauseOnAnotherDeviceBindTheFirstWithoutAMajority` | Not part of this review |
+
+The reviewer also found that a new `handover_test.go` had replaced a file of that name with four tests of deadlines. They are back unchanged, in `held_packets_test.go`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/server/admin"
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/registry"
@@ -50,4 +51,15 @@ func openArchive(t *testing.T, backup []byte) *zip.Reader {
 	archive, err := zip.NewReader(bytes.NewReader(backup), int64(len(backup)))
 	require.NoError(t, err)
 	return archive
+}
+
+// A forced start from a disk that precedes the backup leaves the cluster in such an older state.
+func TestBackupOfAnOlderStateReplacesNoNewerOne(t *testing.T) {
+	knownissue.ExpectFailure(t, "the older state replaces the backup")
+	t.Parallel()
+	source := startFixture(t, 1, admin.Config{})
+	source.changeSessions(0, 1, source.GetNode(1).CreateSession)
+	older := openArchive(t, source.takeBackup())
+	source.changeSessions(1, 2, source.GetNode(1).CreateSession)
+	require.Error(t, api.CheckBackupReplacement(openArchive(t, source.takeBackup()), older), "the older state replaces the backup")
 }
