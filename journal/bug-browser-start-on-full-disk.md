@@ -24,3 +24,4 @@ Firefox continued its transfer in the same run, and is unchanged.
 
 **What remains (open).** A session whose files have all finished waits for space too. Removing its cache at the end of each batch would race with the next file, and was not built.
 "a session with only finished files starts in a browser that opens neither IndexedDB nor OPFS" is expected to fail.
+"a session without its file marker keeps its transfers in a browser that opens neither IndexedDB nor OPFS" is expected to fail too: such a session looks like a new one, which must start.

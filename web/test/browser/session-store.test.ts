@@ -216,6 +216,18 @@ void describe("the storage worker", PARALLEL, (): void => {
       });
     }, CHROMIUM));
 
+  test("a session without its file marker keeps its transfers in a browser that opens neither IndexedDB nor OPFS", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const page = await openWithSavedPart(environment);
+      // An earlier release wrote no marker, and a power loss can erase a new one.
+      await waitForExpression(page, 'caches.delete("galewright-v1/expert.store/has-files")');
+      await page.evaluate(FULL_DISK_SCRIPTS[0] ?? "");
+      await expectFailure("the instance takes a new store ID", async (): Promise<void> => {
+        const takeover = page.evaluate(`takeOverInstance("expert.store")`);
+        await assert.rejects(takeover, /storage is unreadable/, "the instance takes a new store ID");
+      });
+    }, CHROMIUM));
+
   test("a replay without free space blocks only the lost entry, until there is space", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const page = await openWithSavedPart(environment);
