@@ -256,11 +256,15 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [An archive of all files could not be extracted](bug-archive-path-conflict.md)
 - [An operator's large read delayed other calls](bug-backup-stall.md)
 - [One blocked read stopped every outgoing file](bug-blocked-source-read.md)
+- [A Chromium that started on a full disk failed its transfers](bug-browser-start-on-full-disk.md)
+- [A running `receive` does not follow a rotation of the authority (open)](bug-ca-file-read-once.md)
 - [A browser's close overtook a cancellation](bug-cancel-overtaken-by-close.md)
 - [The drain of a stopping relay could be cancelled](bug-cancel-stopping-relay.md)
+- [A browser kept the copy of a file that was cancelled during a read](bug-cancelled-copy-kept.md)
 - [Chat was out of order after a crash](bug-chat-order-after-crash.md)
 - [`--check` accepted settings that a start refused](bug-check-differs.md)
 - [Bug: a restart voided an announced cancellation or pause](bug-choice-voided-by-restart.md)
+- [Bug: the older of two devices' choices won](bug-choices-of-two-devices.md)
 - [The test of cleared site data failed once](bug-cleared-site-data-test.md)
 - [Clearing the site's data stopped all files of a call](bug-cleared-site-data.md)
 - [A change of leader forgot that a peer had closed](bug-closure-lost-at-failover.md)
@@ -271,6 +275,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A malformed filter lists every session](bug-dropped-filter.md)
 - [A freeze was recorded twice](bug-duplicate-freeze.md)
 - [The test of two relays with one ID failed now and then](bug-duplicate-relay-test.md)
+- [A restore raised the alert for lost webhook events](bug-evictions-after-restore.md)
 - [A file waited on a metered uplink although another worked](bug-file-stays-metered.md)
 - [Format 3 commands applied differently from the released build](bug-format-3-rules.md)
 - [One report made a leader commit 50 times a second](bug-freeze-commit-loop.md)
@@ -323,6 +328,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [An outage was shown as a closed program](bug-outage-shown-as-absent.md)
 - [A partial or empty backup replaced a complete one](bug-partial-backup.md)
 - [Pause all on a large batch blocked the page](bug-pause-all-blocks-page.md)
+- [The call page said "You paused the video" for a pause that the user had not made](bug-pause-attributed-to-user.md)
+- [Bug: a restore and a repeated creation undid a pause](bug-pause-lost-after-restore.md)
 - [The two users pointed at different paused pictures](bug-paused-pictures-differ.md)
 - [A pause shortened the retention of a later end](bug-paused-retention.md)
 - [A camera without permission was described as faulty](bug-permission-shown-as-cable.md)
@@ -330,9 +337,12 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A node's restart sent waiting sessions to the end of the queue](bug-queue-position-lost.md)
 - [The differential test failed now and then](bug-reference-color-test.md)
 - [A relayed call saved nothing for over 7 s after its region failed](bug-region-loss-save.md)
+- [A new cluster closed every relay path before its restore](bug-relay-paths-before-restore.md)
 - [A replaced tab overwrote the chat](bug-replaced-tab-chat.md)
 - [New sessions used up the hellos of resuming peers](bug-resume-rate.md)
+- [A restore ended a session because a device remembered an earlier one with its ID](bug-reused-id-after-restore.md)
 - [`rotate` reports success for a key that it does not control](bug-rotate-overridden-key.md)
+- [`examples/rtspfield` shows a camera with a slow clock as late (open)](bug-rtspfield-slow-clock.md)
 - [Delete removed the file of another call](bug-same-file-in-two-calls.md)
 - [A restarted sender reported 0 saved bytes](bug-saved-bytes-after-restart.md)
 - [A receiver deleted a saved file that a restored backup lacked](bug-saved-file-lost-in-restore.md)
@@ -341,6 +351,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A short retention deletes a transfer that has no outcome](bug-short-retention.md)
 - [Working calls read `recovering` after a node's graceful restart](bug-slow-dial-after-drain.md)
 - [Opening a path stopped a working call while the system listed its interfaces](bug-slow-interface-listing.md)
+- [A restarted node never connected while a name server was down](bug-slow-name-server.md)
+- [Bug: `registry_unavailable` outlasted the registry's outage](bug-stale-registry-reason.md)
 - [A node that started on a full disk answered nothing](bug-start-on-full-disk.md)
 - [Bug: a suspension during the join delayed the first step to 42 s](bug-step-deadline-after-suspension.md)
 - [A suspended tab blocked its file in the second tab](bug-suspended-tab-file.md)
