@@ -40,6 +40,7 @@ Seed 206 was the test's error: the picture returned 0.3 s before the run ended, 
 Both random tests now judge that combination, and draw a sleep that stops the expert's clock. They used to undo a node's clock offset by the best overlap with any gap, which
 moved a right record into a longer gap in 3 of 1,400 seeds. They now choose the offset that brings its start and end nearest to one gap.
 A witness must now survive the whole gap: in seed 896 the test took an expert that had lost power in a freeze for the witness of its own departure.
+That seed, which is beyond the default 150, still fails: the test's first check counts an expert that returns much later as a survivor. The record is marked `approximate`, and is 1.5 s short.
 
 ## A leave without signaling, and an absence at the end
 
