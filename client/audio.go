@@ -31,4 +31,6 @@ func (s *Session) ReportPlayout(backlog, dropped time.Duration) {
 	s.driver.ReportPlayout(backlog, dropped)
 }
 
-func exportAudioPacket(packet wire.AudioPacket) AudioPacket { return AudioPacket(packet) }
+func exportAudioPacket(packet wire.AudioPacket) AudioPacket {
+	return AudioPacket{CapturedAt: packet.CapturedAt, Payload: packet.Payload}
+}

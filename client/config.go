@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/intent"
 	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
@@ -28,6 +29,10 @@ type Config struct {
 	Token func(ctx context.Context) (string, error)
 	// Store keeps user choices and transfers across restarts. See NewDirectoryStore.
 	Store Store
+	// UnattendedChoices is for a program that no user operates, such as a fixed camera or a recorder. An instance that
+	// cannot prove the latest choices, as on a new Store, then starts with these instead of muted and paused.
+	// So does the first instance. A mute or a pause that the Store or the registry has still holds.
+	UnattendedChoices *MediaChoices
 
 	Video VideoConfig
 	// MaxAudioDelay bounds how late the other peer's speech is still delivered after a stall, from 200 ms to 30 s.
@@ -35,7 +40,10 @@ type Config struct {
 	MaxAudioDelay time.Duration
 	// Decoder is required at an expert with video.
 	Decoder Decoder
-	Events  Events
+	// ThumbnailDecoder is a second decoder, for the field peer's thumbnails; see Session.PlanThumbnail. Without one, none
+	// is sent. The calls of both decoders do not overlap. Show the picture of each of their frames unless it is Hidden.
+	ThumbnailDecoder Decoder
+	Events           Events
 	// OpenSource opens the Locator of a Source, also after a restart. A result
 	// that is an io.Closer is closed. The default is os.Open.
 	OpenSource func(locator string) (io.ReaderAt, error)
@@ -58,6 +66,9 @@ type Config struct {
 	// TLS is used by the default Dialer and Transport for signaling nodes and
 	// relays. nil trusts the system's certificate authorities.
 	TLS *tls.Config
+	// GetTLS replaces TLS. It is called for each connection, on any goroutine, so a
+	// running session can follow a rotation of the certificate authority.
+	GetTLS func() *tls.Config
 	// Transport defaults to WebRTC, which encrypts end to end.
 	Transport Transport
 	// Dialer defaults to WebSockets over Network.
@@ -76,13 +87,15 @@ type Tuning struct {
 }
 
 // Events are optional callbacks, which may call any Session method except Close.
-// Each is called in order, one call at a time. The first three share one goroutine.
+// Each is called in order, one call at a time. The first four share one goroutine.
 // Each of the others has its own, so that a slow one never delays the status.
 type Events struct {
 	StatusChanged   func(Status)
 	SettingsChanged func(Settings)
 	// GrantAdopted reports each new epoch, attempt outcome and set of paths.
 	GrantAdopted func(*Grant)
+	// TracksChanged gets Session.ListTracks after each change, once there has been a track beside the camera.
+	TracksChanged func([]Track)
 
 	TransferProgressed func(Progress)
 	// MessageReceived delivers the other peer's messages. While it is slow, latest
@@ -93,6 +106,12 @@ type Events struct {
 	AudioReceived func(packet []byte)
 	// AudioPacketReceived replaces AudioReceived, and also gives the capture time.
 	AudioPacketReceived func(AudioPacket)
+
+	// ParticipantsChanged reports the people of a group call, in order with their messages.
+	ParticipantsChanged func([]Participant)
+	// ParticipantAudioReceived replaces both audio callbacks in a group call. It gets up to three speakers at
+	// once, and each needs its own decoder. Without it, the other callbacks get one speaker at a time.
+	ParticipantAudioReceived func(participantID string, packet AudioPacket)
 }
 
 // StaticToken returns a Config.Token function that always returns token.
@@ -103,19 +122,19 @@ func StaticToken(token string) func(context.Context) (string, error) {
 func (c *Config) buildDriverConfig() native.Config {
 	config := native.Config{
 		URLs: c.URLs, FetchURLs: c.FetchURLs, Token: c.Token, OpenSource: c.OpenSource, Logger: c.Logger,
-		TLS: c.TLS, Dialer: c.Dialer, Clock: c.Clock, MaxAudioDelay: c.MaxAudioDelay,
-		Video: engine.VideoConfig{
-			Disabled: c.Video.Disabled, Codec: wire.Codec(c.Video.Codec), FrameRate: c.Video.FrameRate,
-			MinBitrate: wire.Bitrate(c.Video.MinBitrate), MaxBitrate: wire.Bitrate(c.Video.MaxBitrate),
-			StillContent: c.Video.StillContent, PreferSharpness: c.Video.PreferSharpness,
-		},
+		GetTLS: c.GetTLS, Dialer: c.Dialer, Clock: c.Clock, MaxAudioDelay: c.MaxAudioDelay,
+		Video:             c.Video.buildDriverConfig(),
 		Events:            c.Events.buildDriverEvents(),
 		Tuning:            engine.Tuning{DisableStandby: c.Tuning.DisableStandby},
 		UplinkCosts:       map[string]wire.UplinkCost{},
 		AllowMeteredFiles: c.AllowMeteredFiles,
+		UnattendedChoices: (*intent.MediaChoices)(c.UnattendedChoices),
 	}
 	for uplink, cost := range c.UplinkCosts {
 		config.UplinkCosts[uplink] = wire.UplinkCost(cost)
+	}
+	if c.GetTLS == nil {
+		config.GetTLS = network.NewStaticTLSSource(c.TLS)
 	}
 	if c.Clock == nil {
 		config.Clock = clock.NewSystem()
@@ -126,9 +145,7 @@ func (c *Config) buildDriverConfig() native.Config {
 	if c.Store != nil {
 		config.Store = importedStore{c.Store}
 	}
-	if c.Decoder != nil {
-		config.Decoder = importedDecoder{c.Decoder}
-	}
+	config.Decoder, config.ThumbnailDecoder = importDecoder(c.Decoder), importDecoder(c.ThumbnailDecoder)
 	if c.Transport != nil {
 		config.Transport = importedTransport{c.Transport}
 	}
@@ -141,10 +158,17 @@ func (e Events) buildDriverEvents() native.Events {
 			e.AudioReceived, func(packet AudioPacket) []byte { return packet.Payload },
 		)
 	}
+	var participantAudioReceived func(string, wire.AudioPacket)
+	if e.ParticipantAudioReceived != nil {
+		participantAudioReceived = func(id string, packet wire.AudioPacket) { e.ParticipantAudioReceived(id, exportAudioPacket(packet)) }
+	}
 	return native.Events{
+		ParticipantsChanged: adaptCallback(e.ParticipantsChanged, exportParticipants), ParticipantAudioReceived: participantAudioReceived,
+
 		StatusChanged:      adaptCallback(e.StatusChanged, exportStatus),
 		SettingsChanged:    adaptCallback(e.SettingsChanged, exportSettings),
 		GrantAdopted:       adaptCallback(e.GrantAdopted, exportGrant),
+		TracksChanged:      adaptCallback(e.TracksChanged, exportTracks),
 		TransferProgressed: adaptCallback(e.TransferProgressed, exportProgress),
 		MessageReceived:    adaptCallback(e.MessageReceived, exportMessage),
 		AudioReceived:      adaptCallback(e.AudioPacketReceived, exportAudioPacket),

@@ -79,5 +79,5 @@ type Socket = interface {
 // host's, and a nil tlsConfig trusts the system's certificate authorities.
 func NewWebSocketDialer(hostNetwork Network, tlsConfig *tls.Config) Dialer {
 	config := Config{Network: hostNetwork}
-	return native.NewWebSocketDialer(network.NewAccess(config.selectNetwork(), clock.NewSystem()), tlsConfig)
+	return native.NewWebSocketDialer(network.NewAccess(config.selectNetwork(), clock.NewSystem()), network.NewStaticTLSSource(tlsConfig))
 }

@@ -14,7 +14,7 @@ import (
 // Role is Field or Expert.
 type Role int32
 
-// The two roles. Only the field peer sends video; either may send files, audio and messages.
+// The two roles. Only the field peer has a camera from the start; either may publish tracks, and send files, audio and messages.
 const (
 	Field  = Role(wire.Role_FIELD)
 	Expert = Role(wire.Role_EXPERT)

@@ -20,6 +20,14 @@ type Status struct {
 	AudioReason Reason
 	// AudioDelay is how long after it was spoken the other peer's speech is heard. It is set while that exceeds 1 s.
 	AudioDelay time.Duration
+	// CaptureUnverified is true if the camera may hang unnoticed, because the field peer passes
+	// no Capture.Fingerprint, or because the camera loops a recording. Tell the expert, also while Healthy.
+	CaptureUnverified bool
+	// Thumbnail is true while the expert's newest picture is a thumbnail, which has little detail. Tell both users, also while Healthy.
+	Thumbnail bool
+	// UsesSFU is true while an SFU carries the call, which is then not encrypted end to end. Tell the user.
+	// With the topology "auto" it changes when a third person joins or leaves, and the files always go to the SFU.
+	UsesSFU bool
 	// Detail names the cause, such as a dial error or the server's explanation, if one is known.
 	Detail string
 }
@@ -29,9 +37,9 @@ func (s *Session) GetStatus() Status { return exportStatus(s.driver.GetStatus())
 
 func exportStatus(status engine.Status) Status {
 	return Status{
-		Status: StatusCode(status.Status), Reason: Reason(status.Reason), Detail: status.Detail,
-		Path: PathKind(status.Path), Uplink: status.Uplink, FrameAge: status.FrameAge,
-		AudioReason: Reason(status.AudioReason), AudioDelay: status.AudioDelay,
+		Status: StatusCode(status.Status), Reason: Reason(status.Reason), Detail: status.Detail, UsesSFU: status.UsesSFU,
+		Path: PathKind(status.Path), Uplink: status.Uplink, FrameAge: status.FrameAge, Thumbnail: status.Thumbnail,
+		AudioReason: Reason(status.AudioReason), AudioDelay: status.AudioDelay, CaptureUnverified: status.CaptureUnverified,
 	}
 }
 
@@ -87,7 +95,13 @@ const (
 	ReasonSpeakerStalled       = Reason(wire.Reason_SPEAKER_STALLED)
 	ReasonAudioLate            = Reason(wire.Reason_AUDIO_LATE)
 	ReasonAudioDropped         = Reason(wire.Reason_AUDIO_DROPPED)
-	ReasonRelayUnavailable     = Reason(wire.Reason_RELAY_UNAVAILABLE)
+	ReasonConnectionClosed     = Reason(wire.Reason_CONNECTION_CLOSED)
+	ReasonPublisherStalled     = Reason(wire.Reason_PUBLISHER_STALLED)
+	ReasonViewersStalled       = Reason(wire.Reason_VIEWERS_STALLED)
+	// ReasonLegIdle occurs only in the server's view of a session: another leg of a group call carries the device's video.
+	ReasonLegIdle          = Reason(wire.Reason_LEG_IDLE)
+	ReasonUploadsPending   = Reason(wire.Reason_UPLOADS_PENDING)
+	ReasonRelayUnavailable = Reason(wire.Reason_RELAY_UNAVAILABLE)
 )
 
 func (r Reason) String() string { return wire.Reason(r).String() }

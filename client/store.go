@@ -29,6 +29,9 @@ type Store interface {
 //
 // It may also have a method IsReplaced() bool, which reports whether a newer instance has opened the session.
 // That is called 20 times a second, and stops this instance's media even while no signaling node can.
+//
+// It may also have the methods MarkStateStale() error and IsStateStale() bool. The first follows a SaveState that has
+// failed to store a mute or a pause. If the second reports that after LoadState, the instance starts muted and paused.
 type StoreSession interface {
 	// GetIdentity returns a random ID that lasts as long as the stored data, and this instance's start count.
 	GetIdentity() (storeID string, startCount uint64)
@@ -58,6 +61,7 @@ type StoreFile interface {
 	Verify() error
 	// Publish durably gives the file its final name, never replacing another
 	// file, and returns its location. It can be repeated, also after a crash.
+	// A file that its sender may have cancelled is opened again with the Directory withheld/ID, and published there.
 	Publish(epoch Epoch) (location string, err error)
 	Close() error
 }

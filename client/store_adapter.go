@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/sha256"
+	"errors"
 
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
@@ -17,6 +18,10 @@ func (s importedStore) OpenSession(sessionID string, role wire.Role) (store.Sess
 type importedSession struct{ StoreSession }
 
 func (s importedSession) IsReplaced() bool { return store.IsReplaced(s.StoreSession) }
+
+func (s importedSession) MarkStateStale() error { return store.MarkStateStale(s.StoreSession) }
+
+func (s importedSession) IsStateStale() bool { return store.IsStateStale(s.StoreSession) }
 
 func (s importedSession) OpenFile(
 	epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo,
@@ -44,6 +49,14 @@ func (f importedFile) Publish(epoch wire.Epoch) (string, error) {
 	return f.StoreFile.Publish(Epoch(epoch))
 }
 
+// Withhold reaches the directory store, unless an application has wrapped its files.
+func (f importedFile) Withhold(epoch wire.Epoch) (string, error) {
+	if exported, isOwn := f.StoreFile.(exportedFile); isOwn {
+		return store.Withhold(exported.File, epoch)
+	}
+	return "", errors.ErrUnsupported
+}
+
 type exportedStore struct{ store.Store }
 
 func (s exportedStore) OpenSession(sessionID string, role Role) (StoreSession, error) {
@@ -57,6 +70,10 @@ func (s exportedStore) OpenSession(sessionID string, role Role) (StoreSession, e
 type exportedSession struct{ store.Session }
 
 func (s exportedSession) IsReplaced() bool { return store.IsReplaced(s.Session) }
+
+func (s exportedSession) MarkStateStale() error { return store.MarkStateStale(s.Session) }
+
+func (s exportedSession) IsStateStale() bool { return store.IsStateStale(s.Session) }
 
 func (s exportedSession) OpenFile(epoch Epoch, id TransferID, info *FileInfo) (StoreFile, ChunkRanges, error) {
 	file, durable, err := s.Session.OpenFile(wire.Epoch(epoch), wire.TransferID(id), importFileInfo(info))

@@ -26,7 +26,8 @@ type UplinkCost uint8
 const (
 	// CostUnmetered carries everything.
 	CostUnmetered = UplinkCost(wire.CostUnmetered)
-	// CostBackup carries what the unmetered uplinks fail to deliver in time, and files only while they carry none.
+	// CostBackup carries what the unmetered uplinks fail to deliver in time, and files only while they carry none
+	// or have fallen from at least 360 to under 180 kbit/s.
 	CostBackup = UplinkCost(wire.CostBackup)
 	// CostMetered is like CostBackup, but carries files only with Config.AllowMeteredFiles.
 	CostMetered = UplinkCost(wire.CostMetered)

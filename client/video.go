@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -22,7 +23,7 @@ const (
 	CodecH264 = Codec(wire.CodecH264)
 )
 
-// VideoConfig describes the field peer's video. Zero values select the defaults.
+// VideoConfig describes the field peer's camera, or another track. Zero values select the defaults.
 type VideoConfig struct {
 	// Disabled makes an instance without a camera or display.
 	Disabled bool
@@ -38,26 +39,34 @@ type VideoConfig struct {
 	StillContent bool
 	// PreferSharpness makes a slow link lower the frame rate before the size of each frame.
 	PreferSharpness bool
+	// CameraLatency is the longest time from the camera's sensor to the capture time that the application states, up to
+	// 1 minute. Pictures are withheld for that long after a pause. The default is 250 ms, and 500 ms for ForwardFrame.
+	CameraLatency time.Duration
 }
 
 // FrameHeader identifies one encoded video frame.
 type FrameHeader struct {
 	Epoch Epoch
-	// Number rises by 1 with each frame that an instance sends.
+	// Number rises by 1 with each frame that an instance sends. Thumbnails have numbers of their own.
 	Number uint32
 	// CapturedAt is on the sender's monotonic clock.
 	CapturedAt time.Duration
 	Keyframe   bool
 	Codec      Codec
+	// Thumbnail is true for the plans of PlanThumbnail and for the frames of Config.ThumbnailDecoder.
+	Thumbnail bool
 }
 
 // Frame is one received video frame.
 type Frame struct {
 	FrameHeader
 	Payload []byte
+	// Hidden is true if later frames need this one, but the other decoder has a better
+	// picture. It is always false without a Config.ThumbnailDecoder.
+	Hidden bool
 }
 
-// Decoder decodes the video of an expert. Calls do not overlap. A decoder that
+// Decoder decodes one track. Calls do not overlap. A decoder that
 // fails or blocks stalls the session, because only decoded frames count as health.
 // Session.Close discards queued frames, but does not wait for the call in progress.
 type Decoder interface {
@@ -73,7 +82,7 @@ type Capture struct {
 	// picture is fresh and whether it belongs to a pause. Derive it from time.Now, so that it has a monotonic reading.
 	Time time.Time
 	// Fingerprint is the result of ComputeFingerprint, and reveals a camera that repeats one
-	// picture. If it is 0, encoded frames are compared, which may differ for equal pictures.
+	// picture. If it is 0, only the encoded frames can reveal that, and Status.CaptureUnverified is set.
 	Fingerprint uint64
 }
 
@@ -95,37 +104,88 @@ type EncodedFrame struct {
 
 // PlanCapturedFrame must be called by a field peer for every captured picture. It returns
 // false if the picture must be dropped before encoding. Several plans may be outstanding.
-// A picture that was taken while video was paused is always dropped.
+// A picture that may have been taken while video was paused is always dropped; see VideoConfig.CameraLatency.
 func (s *Session) PlanCapturedFrame(capture Capture) (FramePlan, bool) {
+	return s.GetCamera().PlanCapturedFrame(capture)
+}
+
+// PlanCapturedFrame is Session.PlanCapturedFrame for this track. It returns false while nobody subscribes.
+func (t *LocalTrack) PlanCapturedFrame(capture Capture) (FramePlan, bool) {
 	if capture.Time.IsZero() {
-		s.driver.RefuseFrame("Capture.Time is zero, expected the time at which the camera took the picture")
+		t.driver.RefuseFrame("Capture.Time is zero, expected the time at which the camera took the picture")
 		return FramePlan{}, false
 	}
-	plan, encode := s.driver.PlanFrame(native.Capture{Time: capture.Time, Fingerprint: capture.Fingerprint})
+	return exportPlan(t.driver.PlanFrame(native.Capture{Time: capture.Time, Fingerprint: capture.Fingerprint}))
+}
+
+// The size to which a picture is scaled for a thumbnail. Another aspect ratio should keep about as many pixels.
+const (
+	ThumbnailWidth  = 160
+	ThumbnailHeight = 90
+)
+
+// PlanThumbnail is optional. Call it after every PlanCapturedFrame, whatever that has returned. If it returns true, scale
+// the same picture down, encode it with a second encoder, and pass it to SendFrame. It should have under 1,000 bytes, and may have 4,000.
+//
+// About three thumbnails a second keep the picture moving while the link delivers no frames, also below MinBitrate.
+// None is planned without a Capture.Fingerprint, with StillContent or PreferSharpness, or for an expert without a ThumbnailDecoder.
+func (s *Session) PlanThumbnail() (FramePlan, bool) { return s.GetCamera().PlanThumbnail() }
+
+// PlanThumbnail is Session.PlanThumbnail for this track.
+func (t *LocalTrack) PlanThumbnail() (FramePlan, bool) { return exportPlan(t.driver.PlanThumbnail()) }
+
+func exportPlan(plan engine.FramePlan, encode bool) (FramePlan, bool) {
 	return FramePlan{FrameHeader: exportFrameHeader(plan.FrameHeader), Bitrate: Bitrate(plan.Bitrate)}, encode
 }
 
-// SendFrame sends the frame encoded for plan. Call it in the order of the plans. It returns
+// SendFrame sends the frame encoded for plan. Call it in the order of each encoder's plans. It returns
 // false if the frame cannot be used; the next plan then asks for a keyframe. If the frame is
 // too large or not in the configured codec, Status.Detail and Config.Logger say so.
 func (s *Session) SendFrame(plan FramePlan, encoded EncodedFrame) (sent bool) {
-	return s.driver.SendFrame(wire.Frame{Payload: encoded.Payload, FrameHeader: wire.FrameHeader{
+	return s.GetCamera().SendFrame(plan, encoded)
+}
+
+// SendFrame is Session.SendFrame for a plan of this track.
+func (t *LocalTrack) SendFrame(plan FramePlan, encoded EncodedFrame) (sent bool) {
+	header := wire.FrameHeader{
 		Epoch: wire.Epoch(plan.Epoch), Number: plan.Number, CapturedAt: plan.CapturedAt, Keyframe: encoded.Keyframe,
-	}})
+	}
+	if plan.Thumbnail {
+		header.Encoding = wire.EncodingThumbnail
+	}
+	return t.driver.SendFrame(wire.Frame{Payload: encoded.Payload, FrameHeader: header})
 }
 
 // SetStillContent replaces VideoConfig.StillContent.
 func (s *Session) SetStillContent(still bool) { s.driver.SetStillContent(still) }
 
+// SetStillContent replaces TrackConfig.Video.StillContent.
+func (t *LocalTrack) SetStillContent(still bool) { t.driver.SetStillContent(still) }
+
+func (c VideoConfig) buildDriverConfig() engine.VideoConfig {
+	return engine.VideoConfig{
+		Disabled: c.Disabled, Codec: wire.Codec(c.Codec), FrameRate: c.FrameRate,
+		MinBitrate: wire.Bitrate(c.MinBitrate), MaxBitrate: wire.Bitrate(c.MaxBitrate),
+		StillContent: c.StillContent, PreferSharpness: c.PreferSharpness, CameraLatency: c.CameraLatency,
+	}
+}
+
 func exportFrameHeader(header wire.FrameHeader) FrameHeader {
 	return FrameHeader{
 		Epoch: Epoch(header.Epoch), Number: header.Number, CapturedAt: header.CapturedAt,
-		Keyframe: header.Keyframe, Codec: Codec(header.Codec),
+		Keyframe: header.Keyframe, Codec: Codec(header.Codec), Thumbnail: header.Encoding == wire.EncodingThumbnail,
 	}
 }
 
 type importedDecoder struct{ Decoder }
 
+func importDecoder(decoder Decoder) native.Decoder {
+	if decoder == nil {
+		return nil
+	}
+	return importedDecoder{decoder}
+}
+
 func (d importedDecoder) Decode(frame wire.Frame) error {
-	return d.Decoder.Decode(Frame{FrameHeader: exportFrameHeader(frame.FrameHeader), Payload: frame.Payload})
+	return d.Decoder.Decode(Frame{FrameHeader: exportFrameHeader(frame.FrameHeader), Payload: frame.Payload, Hidden: frame.Hidden})
 }

@@ -9,6 +9,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [The engine as components](engine-components.md)
 - [What counts as health](health-signals.md)
 - [Health ends at the screen](presented-pictures.md)
+- [A hung camera whose pixels the SDK never sees](hung-encoded-cameras.md)
 - [What each recovery mechanism gains and costs](recovery-mechanisms.md)
 - [Blind sending and the deferred wait](blind-sending.md)
 - [Grants from the other peer](grant-copies.md)
@@ -17,12 +18,20 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [A standby that takes over by satellite](standby-takeover.md)
 - [A second standby, and relays that are only late](second-standby.md)
 - [A retired standby that still works](retired-standbys.md)
+- [A standby outside the region](remote-standby.md)
+- [A third relay path](third-relay-path.md)
+- [Relay tickets and the rendezvous](relay-tickets.md)
+- [Descriptions and file offers without a registry](peer-messages.md)
+- [A late call looks for its short route](late-route-search.md)
 - [Keys without a handshake](path-keys.md)
 - [Round trips before the first picture](early-hello.md)
 - [Signaling from a browser whose default interface is silent](signaling-tunnel.md)
 - [Signaling when the tunnel's other end restarts](signaling-bridge.md)
 - [Freeze reports](freeze-reports.md)
+- [Freeze records from observations](freeze-observations.md)
 - [Absent sessions, drains and restore](absence-and-restore.md)
+- [A restore that does not guess](restore-without-guesses.md)
+- [A successor that cannot prove the latest choice starts muted and paused](unproven-choices.md)
 - [One wrong number in a datagram](wrong-numbers.md)
 
 ## Rate control, routes and video
@@ -30,8 +39,12 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [A corpus of links](link-corpus.md)
 - [A small rate controller](small-controller.md)
 - [Calls that compete with each other](mutual-competition.md)
+- [Crowded sites](crowded-sites.md)
 - [Congestion collapse after a fall to 64 kbit/s](narrow-link-collapse.md)
 - [Fades, runs of loss and speech at 64 kbit/s](fades-and-loss-runs.md)
+- [Fading links](fading-links.md)
+- [One budget for each uplink](uplink-budget.md)
+- [A thumbnail from its own encoding](thumbnail.md)
 - [The estimator of a route](route-estimator.md)
 - [Bandwidth estimator](bandwidth-estimator.md)
 - [Congestion collapse on a barely sufficient link](congestion-collapse.md)
@@ -45,6 +58,12 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [Video repair: NACK everywhere, parity where a round trip is too slow](video-repair.md)
 - [Draining before a relay's queue overflows](relay-queue.md)
 - [A camera that encodes by itself](fixed-encoders.md)
+- [Ordinary IP cameras](ip-cameras.md)
+- [Group calls: legs around an SFU](group-calls.md)
+- [A device with several legs](call-legs.md)
+- [Several video tracks in one session](tracks.md)
+- [The SFU's cost for each viewer](sfu-cost.md)
+- [Group calls in scenarios, the simulation and the checker](group-scenarios.md)
 
 ## Speech
 
@@ -60,6 +79,9 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [Urgent files](urgent-files.md)
 - [The outcome of a file when the session ends](transfer-confirmation.md)
 - [Chunk store](chunk-store.md)
+- [A fenced store on a bucket](object-store.md)
+- [Files that belong to the call](stored-files.md)
+- [A peer that cannot read its store](unknown-store.md)
 - [Application messages](application-messages.md)
 - [Go SDK: public types and file outcomes](go-sdk.md)
 
@@ -79,6 +101,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [A call without lanes](lane-fallback.md)
 - [Recovering Chromium's ICE in fewer round trips](browser-ice-recovery.md)
 - [New addresses and relay allocations in Chromium](browser-roaming.md)
+- [A browser at the rendezvous](browser-rendezvous.md)
 - [Browsers on cellular links: playout, audio rate and CPU](browser-cellular-playout.md)
 - [The size of the picture, and what it costs](picture-size.md)
 - [Rotation and colour](rotation-and-colour.md)
@@ -86,6 +109,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [Browser memory over an hour and over 2 GiB](browser-memory.md)
 - [The first join on a slow link](module-size.md)
 - [Browser storage: lost files, a full quota and a silent hang](browser-storage.md)
+- [A browser's chunks are only in IndexedDB](browser-chunks-in-indexeddb.md)
 - [Calls where the browser denies storage](denied-storage.md)
 - [Downloads from the call page](call-page-downloads.md)
 
@@ -94,6 +118,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [The registry state machine](registry-state-machine.md)
 - [Registry elections](registry-elections.md)
 - [Restart protocol, bootstrap and membership](restart-protocol.md)
+- [A registry that heals](registry-healing.md)
 - [Registry throughput](registry-throughput.md)
 - [Memory and disk over 30 minutes](registry-soak.md)
 - [Upgrading the registry when commands change meaning](registry-upgrade.md)
@@ -107,7 +132,11 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [The bottleneck at 8,330 sessions a node](signaling-sockets.md)
 - [Overload below the socket limit](signaling-overload.md)
 - [A reconnection storm that fed itself](reconnection-storm.md)
+- [Reconnection that does not feed itself](no-storm.md)
+- [What a starved cluster does first](storm-priorities.md)
+- [One socket for each session](one-socket.md)
 - [A budget that no one-second window exceeds](admission-budget.md)
+- [Admissions without shard 0](admission-without-shard-0.md)
 - [Keeping one session from harming the others](session-isolation.md)
 - [Listing sessions, and holding ended ones](session-listing.md)
 - [What routes, second standbys and freeze reports cost the servers](mechanism-costs.md)
@@ -119,7 +148,9 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [Relay: which credentials it honours, and where paths go](relay-fencing.md)
 - [Relay: the forwarding path](relay-forwarding.md)
 - [Sharing a full relay](relay-sharing.md)
+- [Servers that run but serve badly](gray-failures.md)
 - [The admin API and the console](admin-api.md)
+- [The console's freeze sums](freeze-sums.md)
 - [Webhooks from a replicated outbox](webhook-outbox.md)
 - [Configuration, node identity and rotation](configuration-and-rotation.md)
 
@@ -132,6 +163,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [Comparison policies](comparison-policies.md)
 - [Earlier measurements](earlier-measurements.md)
 - [Flaky tests](flaky-tests.md)
+- [One queue of pinned jobs for CI](ci-queue.md)
 - [The generator's CPU per session](generator-cost.md)
 - [A paused generator makes a run invalid](generator-pause.md)
 - [Judging a run from its history](history-checker.md)
@@ -144,6 +176,7 @@ their time, and a later entry may replace an earlier design. [Performance](../do
 - [One link model, and scenarios on virtual time](shared-link-model.md)
 - [Whole-system simulation](simulation.md)
 - [Measuring e8733bb at full scale, and 5d81efa at a tenth](full-scale-runs.md)
+- [Where the time goes in a region's blackout](where-the-time-goes.md)
 
 ## Bugs
 
@@ -218,7 +251,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Freezes were lost at the end of a session](bug-067-freeze-before-hang-up.md)
 - [A crash of the expert erased the freeze before it](bug-068-freeze-before-crash.md)
 - [Paused nodes dated a freeze 4 s late](bug-069-freeze-with-paused-nodes.md)
-- [A region cannot restart while a node of another is down (open)](bug-070-region-restart.md)
+- [A region cannot restart while a node of another is down (a limit)](bug-070-region-restart.md)
 - [A refused standby blocked the relay fallback](bug-071-refused-standby.md)
 - [Bug 72: the ladder never climbed after a lasting rise of the round trip](bug-072-no-step-after-latency-rise.md)
 - [Bug 73: with a refused token, the picture stopped at the seventh outage](bug-073-expired-token-fence.md)
@@ -253,11 +286,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Freeze trends merged relays whose IDs share 40 bytes](bug-102-long-relay-id.md)
 - [After a clock step, a freeze of 20 s was stored as 5 s](bug-103-freeze-clock-step.md)
 - [Bug 104: `check` passes a published file with the wrong digest](bug-104-check-corrupt-file.md)
+- [SIGTERM to every relay blocked relayed joins for two minutes](bug-all-relays-terminated.md)
 - [An archive of all files could not be extracted](bug-archive-path-conflict.md)
 - [An operator's large read delayed other calls](bug-backup-stall.md)
 - [One blocked read stopped every outgoing file](bug-blocked-source-read.md)
 - [A Chromium that started on a full disk failed its transfers](bug-browser-start-on-full-disk.md)
-- [A running `receive` does not follow a rotation of the authority (open)](bug-ca-file-read-once.md)
+- [A running `receive` did not follow a rotation of the authority](bug-ca-file-read-once.md)
+- [The call page's counts, space, messages and mark](bug-call-page-misleads.md)
 - [A browser's close overtook a cancellation](bug-cancel-overtaken-by-close.md)
 - [The drain of a stopping relay could be cancelled](bug-cancel-stopping-relay.md)
 - [A browser kept the copy of a file that was cancelled during a read](bug-cancelled-copy-kept.md)
@@ -298,7 +333,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Replicas could diverge in silence](bug-k05-diverged-replicas.md)
 - [K6: invalid load runs reported invariants 3, 5 and 7](bug-k06-invariants-under-lag.md)
 - [K7 in browsers: a hung camera without a fingerprint, and a player in a closed shadow tree](bug-k07-browser-hidden-freezes.md)
-- [K7: a hung camera without a fingerprint is healthy in Go (partly fixed)](bug-k07-hung-camera-without-pixels.md)
+- [K7: a hung camera without a fingerprint is healthy in Go (superseded)](bug-k07-hung-camera-without-pixels.md)
 - [K8 in browsers: the player undid a pause, and a slow camera leaks one](bug-k08-browser-pauses.md)
 - [K8: paused or muted media in Go (partly fixed)](bug-k08-paused-media-in-go.md)
 - [Freeze records around restarts](bug-k09-approximate-freezes.md)
@@ -312,8 +347,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [K14: a gap of 32,768 packets broke a browser's path](bug-k14-srtp-gap.md)
 - [A replaced process disturbed its successor](bug-k15-replaced-process.md)
 - [One shard without a leader made every node not ready](bug-k16-leaderless-readiness.md)
-- [An empty registry ends sessions, and a restore revives them (partly open)](bug-k17-restore-and-ended-sessions.md)
-- [K18: media could bypass a VPN, and a lone modem is unmetered (partly fixed)](bug-k18-vpn-and-modem.md)
+- [An empty registry ends sessions, and a restore revives them](bug-k17-restore-and-ended-sessions.md)
+- [K18: media could bypass a VPN, and a lone modem is unmetered (superseded)](bug-k18-vpn-and-modem.md)
 - [Small sessions grew a shard beyond what can be copied](bug-large-shard.md)
 - [A large session could not be ended through another node](bug-large-write-result.md)
 - [A late listener missed the newest value of a topic](bug-late-message-listener.md)
@@ -325,6 +360,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [The example receiver dropped an offer while the cluster awaited a restore](bug-offer-dropped-before-restore.md)
 - [An empty node joined the cluster that a restore had replaced](bug-old-majority-boots.md)
 - [An old token read a later session with its ID](bug-old-token-reads-successor.md)
+- [No browser call where only TURN's UDP port is open](bug-only-turn-port.md)
 - [An outage was shown as a closed program](bug-outage-shown-as-absent.md)
 - [A partial or empty backup replaced a complete one](bug-partial-backup.md)
 - [Pause all on a large batch blocked the page](bug-pause-all-blocks-page.md)
@@ -337,12 +373,13 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A node's restart sent waiting sessions to the end of the queue](bug-queue-position-lost.md)
 - [The differential test failed now and then](bug-reference-color-test.md)
 - [A relayed call saved nothing for over 7 s after its region failed](bug-region-loss-save.md)
+- [A relay advertised a local address and was ready](bug-relay-advertises-local-address.md)
 - [A new cluster closed every relay path before its restore](bug-relay-paths-before-restore.md)
 - [A replaced tab overwrote the chat](bug-replaced-tab-chat.md)
 - [New sessions used up the hellos of resuming peers](bug-resume-rate.md)
 - [A restore ended a session because a device remembered an earlier one with its ID](bug-reused-id-after-restore.md)
 - [`rotate` reports success for a key that it does not control](bug-rotate-overridden-key.md)
-- [`examples/rtspfield` shows a camera with a slow clock as late (open)](bug-rtspfield-slow-clock.md)
+- [`examples/rtspfield` shows a camera with a slow clock as late (a limit)](bug-rtspfield-slow-clock.md)
 - [Delete removed the file of another call](bug-same-file-in-two-calls.md)
 - [A restarted sender reported 0 saved bytes](bug-saved-bytes-after-restart.md)
 - [A receiver deleted a saved file that a restored backup lacked](bug-saved-file-lost-in-restore.md)
@@ -359,8 +396,9 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A working call of a large shard expires](bug-sweep-starvation.md)
 - [Firefox saved a truncated download as complete](bug-truncated-download.md)
 - [The peers disagree while the receiver is cut off at the end](bug-u01-unconfirmed-outcome.md)
-- [A third node cannot reboot while two are down (open)](bug-u02-restart-without-witnesses.md)
+- [A third node cannot reboot while two are down (a limit, narrowed by healing)](bug-u02-restart-without-witnesses.md)
 - [One client saturated a shard's leader within its budgets](bug-undercharged-work.md)
 - [Unreadable sources stopped the readable ones](bug-unreadable-batch-blocks-files.md)
 - [One unreadable block stopped a partial file for good](bug-unreadable-block.md)
 - [A cancellation was lost between two runs of send](bug-unreported-cancellation.md)
+- [Traffic left a VPN, and a modem was unmetered](bug-vpn-routes.md)

@@ -42,3 +42,5 @@ A tab now takes another lock once it has stored its first choices.
 the stored one. Only muting every start would cover it.
 
 **Tests.** Those on a mute in `web/test/browser/offline-storage.test.ts`. The one that frees the storage is expected to fail.
+
+**Later.** [A marker whose deletion needs no space](unproven-choices.md) covers that case, unless the instance never reached the registry.

@@ -27,3 +27,6 @@ take the call, even if the newer one has closed. Peers of bfc521f are still orde
 **A lead that did not hold.** A model tester suspected that a replaced receiver without signaling keeps receiving and publishing files. The sender closes its paths, and
 it cannot get `finalizing` from the registry. `TestReplacedReceiverWithoutSignalingPublishesNoFile` passed without a change. It can still publish a file that was
 `finalizing` before the replacement, whose failure is unconfirmed for that reason.
+
+**A start that has waited.** The delay of a message cannot be added to an unregistered instance's age, because a wrong estimate of the leader's clock looks the same and would refuse a newer device.
+So an older device took over after a pause of the leader. The leader now discards such an age and asks for it again. It does that once for each instance, so that a lasting delay blocks no registration.

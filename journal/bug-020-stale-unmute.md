@@ -34,3 +34,5 @@ be repeated if the other device has made any choice.
 **With a peer of the earlier release.** An independent model tester found that such a peer copies the store's hash and the time, as unknown fields, into its own intent.
 The first device then took that later mute for its own, and undid it. The hash now ends in the generation that set it, and an intent of another generation
 counts as undated. `TestUnmuteYieldsToAnIntentThatAnEarlierReleaseCopiedFromThisDevice` shows it.
+
+**Superseded.** [A successor that cannot prove the latest choice](unproven-choices.md) now starts muted and paused, and says why.

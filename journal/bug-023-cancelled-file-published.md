@@ -32,3 +32,5 @@ made the file `finalizing` instead, its reply did not arrive, and the sender, ha
 the same in both runs. Publishing overrides the cancellation in the first. Deleting loses saved data in the second, and waiting for the sender never ends
 that transfer. The receiver publishes, because a user can undo only that. `TestMissedCancellationHoldsAfterARestoreWhileTheSenderIsOffline` is expected to fail.
 A state of an earlier release does not say what was verified, so any whole file in it is published too.
+
+**Later.** The receiver now [withholds such a file](restore-without-guesses.md#files), so the last paragraph no longer holds.

@@ -1,4 +1,4 @@
-# A region cannot restart while a node of another is down (open)
+# A region cannot restart while a node of another is down (a limit)
 
 **Found by** an independent model tester.
 
@@ -12,5 +12,5 @@ rolled back, the four running nodes are in exactly the state that they would hav
 without regions](bug-u02-restart-without-witnesses.md). Requiring two copies outside every region for a commit would stop all writes while a
 region is down. The documents now state the limit and the override.
 
-**Test.** `TestRegionRestartsWhileANodeOfAnotherIsDown` is expected to fail. `TestRolledBackRegionWaitsForTheOnlyOtherCopy` requires the
-opposite of an execution that the nodes cannot tell from it.
+**Test.** `TestRebootedRegionWaitsForANodeOfAnotherThatIsDown` requires the wait. `TestRolledBackRegionWaitsForTheOnlyOtherCopy` shows the
+other execution that the nodes cannot tell from it.

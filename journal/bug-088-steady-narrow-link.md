@@ -116,7 +116,9 @@ if the hosts pause for a mean of 20 ms and frame sizes vary.
 
 **Tests.** `TestBusyPeersOnASatelliteLinkOf128KbpsDoNotStall`. `TestBusyPeersOnASatelliteLinkOf128KbpsStallOnNoSeed` is expected to fail.
 
-## About 110 kbit/s and less (open)
+## About 110 kbit/s and less
+
+[The uplink's budget](uplink-budget.md) later fixed this and the freezes at 128 kbit/s.
 
 Below 100 kbit/s the trial remains, since a shaper there leaves little of a call. On a link that is really that slow, it freezes the picture for 23 s of 75 at 80 kbit/s, against none without streams.
 A floor of 48 kbit/s, and three rules that end a trial at the stream's first delay or low rate, left 16 to 19 s. At 110 kbit/s and 60 ms, a call with a file in each direction also freezes.

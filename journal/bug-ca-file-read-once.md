@@ -1,4 +1,4 @@
-# A running `receive` does not follow a rotation of the authority (open)
+# A running `receive` did not follow a rotation of the authority
 
 **Found by** an independent model tester.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The command reads the file once, into the one `tls.Config` that the SDK takes.
 
-**Not fixed.** A `VerifyConnection` callback could read the file again, but it replaces Go's own verification and is not told the host if that is an IP address. It would accept any node's
-certificate for any address. A fix needs a TLS configuration for each dial in the SDK, for sockets and relays. The rotation procedure now names the restart.
+**Rejected.** A `VerifyConnection` callback could read the file again, but it replaces Go's own verification and is not told the host if that is an IP address. It would accept any node's
+certificate for any address.
 
-**Test.** `TestRunningCommandTrustsAnAuthorityAddedToItsFile` is expected to fail.
+**Fix.** `Config.GetTLS` gives the configuration of each connection to a node or a relay, and the commands read the file in it. An invalid file, as during a copy, leaves the previous content in force.
+
+**Tests.** `TestRunningCommandTrustsAnAuthorityAddedToItsFile`, and `TestRunningSendTrustsAnAuthorityAddedToItsFile` in `test/sites`.

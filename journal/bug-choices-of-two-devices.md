@@ -41,3 +41,5 @@ The other peer also forgets the dated choices when it restarts. It could store t
 An independent model tester also found that a mute which was committed, but whose reply was lost, applies again on the return to its device after an unmute on another. The store cannot tell it from
 an uncommitted one. A fix would keep each store's last committed sequence in the registry, and each action's in the store; it was not attempted. The error is a needless mute.
 `TestMuteWhoseReplyIsLostDoesNotReturnAfterAnUnmuteOnAnotherDevice` is expected to fail.
+
+**Superseded.** [A successor that cannot prove the latest choice](unproven-choices.md) now starts muted and paused, and says why.

@@ -19,10 +19,16 @@ transfer fails as unconfirmed. The store cannot tell that from a deleted partial
 An independent model tester killed the receiver before the rename and moved the partial file to the trash. Every party then reported `completed`, without
 a file. That is worse than an unconfirmed failure, so the change was undone. Creating the link later would only have shortened the window.
 
-**Why no fix exists.** Take two runs. In one, the receiver crashes just after the rename, and the published file is moved or deleted. In the other, it crashes just
+**Why no portable fix exists.** Take two runs. In one, the receiver crashes just after the rename, and the published file is moved or deleted. In the other, it crashes just
 before, and the same happens to the partial file. Both disks have the same names, links and contents, and no portable call renames a file and records that in one
 step. `completed` hides a loss in the second run. Publishing again from a kept link or copy delivers the file twice in the first. Only the unconfirmed failure is true of both.
-`TestFileThatIsMovedAfterAnInterruptedPublishStaysPublished`, the first run, is expected to fail. `TestPartialFileMovedAfterAnInterruptedPublishIsNotPublished` is the second.
+`TestPartialFileMovedAfterAnInterruptedPublishIsNotPublished` is the second run.
+
+**Fix on Linux.** `renameat2` with `RENAME_NOREPLACE | RENAME_WHITEOUT` moves the file and leaves a character device under its old name, in one journal
+transaction. No user's move or deletion does that, so it tells the two runs apart. It needs no privilege from Linux 5.8, and ext4, XFS, Btrfs and tmpfs have it.
+The store deletes the whiteout once the name record is durable, because backup tools reject device files. It falls back to the plain rename only after an error that
+changes nothing: after an `EIO` that hid a success, a second rename could publish the whiteout. `RENAME_EXCHANGE` was rejected, because it needs a placeholder under the final
+name, which the user would see as an empty file. `TestFileThatIsMovedAfterAnInterruptedPublishStaysPublished` is the first run.
 
 **Tests.** `TestFinalizingFileThatAnOlderStoreLacksFailsAsUnconfirmed`, `TestReceiverCanFailAVerifiedTransferAsUnconfirmed`,
 `TestPartialFileDeletedAfterAnInterruptedPublishIsNotPublished`.

@@ -1,5 +1,7 @@
 # K7: a hung camera without a fingerprint is healthy in Go (partly fixed)
 
+[A later design](hung-encoded-cameras.md) replaces this fix.
+
 **Found by** a model that compared the documented limits with the promises.
 
 **How it showed.** Behind `ForwardFrame`, or without `Capture.Fingerprint`, a hung camera whose encoder keeps running stays
@@ -36,4 +38,4 @@ within the hung one's sizes (37 to 694 bytes against 37 to 718). The rule would 
 **Cost.** One copy of the newest keyframe. A noiseless still source, such as a forwarded screen, now needs `StillContent`, as it does with a fingerprint.
 
 **Tests.** `TestEqualKeyframesRevealAHungCamera`, `TestWorkingCameraOnAStillSceneIsNotFrozen` and `TestLoopedRecordingWithOneKeyframeIsNotFrozen` in
-`internal/peer/engine/video`. `TestHungCameraWithoutAFingerprintIsFrozen`, whose stream has no keyframes, is still expected to fail.
+`internal/peer/engine/video`. `TestHungCameraWithoutAFingerprintIsFrozen`, whose stream has no keyframes, was still expected to fail; [a later entry](hung-encoded-cameras.md) fixes it.

@@ -17,7 +17,7 @@ controls, such as the call page's, is still restarted, since its user would have
 
 **Test.** "keeps a pause that the user makes without a click" in `web/test/browser/hidden-media-state.test.ts`.
 
-## A camera that hides over 250 ms of latency (open)
+## A camera that hides over 250 ms of latency (a limit)
 
 **How it showed.** With a hidden latency of 3 s, the expert saw pictures of a pause of 2 s after the resume.
 
@@ -30,4 +30,4 @@ so it withholds either too little from one or too much from the other.
 | Reopen the camera at each resume | The application may own the track, and a queue before a virtual webcam survives it |
 | `captureTime` of `requestVideoFrameCallback` | It starts at the browser's driver at best, after that queue |
 
-**Test.** "a camera with a long hidden latency sends no picture of a pause", in the same file, is expected to fail.
+**Test.** The margin is now configurable. "a camera sends no picture of a pause if cameraLatency covers its hidden latency" is in the same file.

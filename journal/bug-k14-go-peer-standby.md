@@ -40,8 +40,8 @@ An independent model tester suspected a slow recovery. Behind symmetric NATs, th
 
 That path needs the registry. With two of three nodes killed before the change, a Firefox expert was still stalled after 10 s, whereas Chromium's status stayed `healthy`.
 
-**Not fixed.** No fix was built. Firefox accepts a new pair only after an ICE restart, which gives it a new allocation that the Go peer must learn through signaling. A restart at the
-first silence could save the ladder's wait, but Firefox [loses its old pair](browser-data-plane.md) after a restart in a blackout, which is the commoner fault. A relay that
-hides the field peer's new address from the expert would remove the cause, but is a new design.
+**Fix.** Firefox accepts a new pair only after an ICE restart, so the pair must not change. A Go field peer now uses only its own allocation on the standby connection, and that
+allocation moves with it. It costs one allocation for each relay path to a browser. Two options were rejected on paper. A restart at the first silence needs signaling, and Firefox
+[loses its old pair](browser-data-plane.md) after one in a blackout. A relay that hides the new address from the expert would have to tell the field peer's uplinks apart.
 
-**Test.** The one on Firefox in `web/test/browser/go-peer-standby.test.ts` is expected to fail. It stops the registry instead of timing the recovery.
+**Test.** The one on Firefox in `web/test/browser/go-peer-standby.test.ts` stops the registry before the change, in four calls. It failed before the fix.

@@ -1,4 +1,4 @@
-# An empty registry ends sessions, and a restore revives them (partly open)
+# An empty registry ends sessions, and a restore revives them
 
 **Found by** a review of the documents by a model.
 
@@ -21,3 +21,5 @@ refusing every earlier token, would also end the calls that a restore is meant t
 **Tests.** `TestPeerThatArrivesBeforeTheRestoreKeepsItsSession`, `TestPeerWaitsUntilItsOwnShardIsRestored`, `TestSessionThatIsNotInTheBackupEnds` and
 `TestFirstNewSessionInAnyShardEndsTheEarlierSessions`. The two acceptance tests of a lost registry now create a session in the new cluster.
 `TestSessionThatEndedAfterTheBackupStaysEnded` is expected to fail.
+
+**Later.** The second was [fixed later](restore-without-guesses.md#tokens): earlier tokens are refused, and peers fetch new ones.

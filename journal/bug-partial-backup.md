@@ -39,3 +39,5 @@ An independent model tester followed "the first case that applies", and forced a
 **Rejected.** A refusal for sessions that the new backup lacks cannot tell a lost session from a deleted one once a shard's tombstones are full, as they are in a busy cluster.
 
 **Test.** `TestBackupOfAnOlderStateReplacesNoNewerOne` is expected to fail.
+
+**Later.** [Dated files](restore-without-guesses.md#backups) have since replaced all of these comparisons.

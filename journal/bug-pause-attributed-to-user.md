@@ -13,3 +13,5 @@ records it, so the text would be wrong again after a reload, and at the other pe
 **Cost.** The page does not say why the video is paused. On full storage the console does.
 
 **Test.** `web/test/unit/status-texts.test.ts`.
+
+**Superseded.** [A successor that cannot prove the latest choice](unproven-choices.md) now starts muted and paused, and says why.

@@ -1,4 +1,4 @@
-# `examples/rtspfield` shows a camera with a slow clock as late (open)
+# `examples/rtspfield` shows a camera with a slow clock as late (a limit)
 
 **Found by** an independent model tester, as a lead from reading.
 
@@ -16,4 +16,4 @@ same times from both, also on a new connection. That picture falls behind by 3 s
 | Connect again once frames are late | The first frame then counts as fresh, which hides the second camera's delay. The first camera's picture would stop at each reconnection |
 | Use the wall clock in RTCP sender reports | A restreaming server may write its own, and an unsynchronized camera derives it from the same slow clock |
 
-**Tests.** `TestCameraWithASlowClockStaysFresh` is expected to fail. `TestCameraWithATolerableDriftStaysFresh` covers 29.97 frames/s that are stamped as 30.
+**Test.** `TestOnlyEvidenceOfAStoppedClockRemovesALag` in `client/rtspcamera` requires the late status, and covers a tolerable drift.

@@ -13,5 +13,5 @@ every transfer ends.
 
 The failure is therefore marked as unconfirmed, and the registry corrects it when the receiver returns.
 
-**Tests.** `TestOutcomesAgreeWhileTheReceiverIsCutOffAtTheEnd` is expected to fail. `TestReceiverThatReturnsLateCorrectsTheRegistry` shows
+**Tests.** `TestSenderReportsAnUnconfirmedOutcomeWhileTheReceiverIsCutOffAtTheEnd` holds the safe behaviour. `TestReceiverThatReturnsLateCorrectsTheRegistry` shows
 the correction.

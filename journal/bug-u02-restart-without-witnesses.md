@@ -1,4 +1,4 @@
-# A third node cannot reboot while two are down (open)
+# A third node cannot reboot while two are down (a limit, narrowed by healing)
 
 **Found by** an independent model tester.
 
@@ -15,7 +15,9 @@ four replicas, which would stop the shard whenever two nodes are down.
 
 The operator knows whether the disk is current, and says so with `--assume-disk-intact`.
 
-**Test.** `TestThirdNodeRestartsWhileTwoAreDown` is expected to fail. `TestRolledBackReplicaWaitsForTheOnlyOtherCopy` shows the other
+The argument assumes fixed voters. Since [healing](registry-healing.md), it applies only if the third node crashes within 3 s of the others.
+
+**Test.** `TestThirdNodeWaitsIfItCrashedTogetherWithTwoOthers` requires the wait, and `TestThirdNodeRestartsWhileTwoAreDown` the start after a demotion. `TestRolledBackReplicaWaitsForTheOnlyOtherCopy` shows the other
 execution on three nodes.
 
 ## A restart of only the process (fixed)

@@ -177,3 +177,151 @@ A model read these changes afterwards, without having seen them made. It is not 
 | `TestQueueKeepsLongestFreezesUntilTheyAreApplied`, `TestNextInstanceReportsStoredFreezesOnItsOwnClock`, `TestPauseOnAnotherDeviceStopsTheFirstWithoutARegistry` | Replaced by `TestQueueLosesNoFrozenTime`, `TestNextInstanceDatesStoredFreezesWhateverItsWallClock` and `TestMuteAndPauseOnAnotherDeviceBindTheFirstWithoutAMajority` | Not part of this review |
 
 The reviewer also found that a new `handover_test.go` had replaced a file of that name with four tests of deadlines. They are back unchanged, in `held_packets_test.go`.
+
+## The eased tests that had no verdict
+
+A model that wrote none of these changes read each diff and the test as it is at cea17701. "Ran" marks the verdicts that rest on a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestSeeds`, two satellite hops (ec0c998) | Expects `degraded` with `video_late`, and lets the attempt stay open | The status is required, since no frame can be proved fresh. **But the exemption was too wide**: it also skipped the checks of extra paths, retired paths and continuing requests. They apply again. Ran: seeds 1 to 5,000 pass |
+| `standing-queue.yaml` (cfbeeb1) | Fresh frames and no restart instead of `healthy`, in a window that is 2 s earlier | Required for the same reason, and it still detects a stopped picture. Ran on virtual time: 1.0, and 0.967 in the old window, against 0.9 |
+| `TestStepDeadlineIsBoundedAfterSuspensionDuringJoin` (ecb4a29) | 23 s instead of 20 | It is 20 s again |
+| `TestWriteGapAfterLeaderLoss` (53599be) | The gap ended at any commit | It ends at the probe's own commit again, within the same 400 ms |
+| `TestCallHealsAfterTheFirewallClosesTLSAndOpensUDP` (9912667) | Deleted for a unit test | Both exist now |
+| `TestSeeds`, sessions with a metered uplink | Drew no fixed candidates | Every session draws them again |
+| `TestSessionsUseTheirRegionAndSurviveItsLoss` | Skipped its check of the relay under lag | The skip is gone, and it requires saved bytes within 7 s of the loss. Like every load test of that package, it still passes with a violated invariant if the generator lagged. The mutants' unmodified run has no such allowance |
+| `test/sites` | Speed goals fail only with `-goals` | Justified: they are benchmarks. Each call must still start or heal within a timeout. A slower start or a longer frame gap passes CI |
+| `TestOldEpochChangesNothing` (26cd895) | A datagram that is replayed on another path names an unused route | Justified. Another path's keys never authenticate it, so the old case could not occur. Replays on their own path are unchanged |
+| `TestSlowCameraIsHealthy` (695e762) | The median of nine samples | Justified, with the same tolerance and 90 frames. The status is still checked throughout. A rate that is wrong in four of nine samples would pass |
+| `TestCoturnClient` (e788187) | Ten TLS clients with one message each | Justified: TLS records need not match messages, so the loss was the client's. Several messages on one connection are still sent over TCP |
+| The browser's test of the quota (1b2c72a) | Evicts 3 MB instead of 1.5 | It was weaker, and hid the overhead of the redo log. Since [chunks are only in IndexedDB](browser-chunks-in-indexeddb.md), it evicts 1.5 MB again |
+| Checker, a decoder's 100 ms (3e9d3d5) | Counted in running time | Required: a suspended process cannot recall a frame. The mutant that decodes old epochs is still caught |
+| Checker, an offline leave (5d682fe, e18b87a) | A transfer may stay open until the leave is confirmed | Required, because the receiver may still publish the file, and bounded by 30 s of connected time |
+| Checker, invariants 5 and 7 (1cba738, 3b9819c) | Exempts an unstored resume, an ended instance and an older expert instance's frames | Justified. The first applies only after the call has returned an error and while the user is shown the pause. The other two reported true statuses as violations |
+| Checker, linearizability (5b682c7, 145e804) | `INVALID` may have applied | Required for a retransmission, and limited to replies after the replacement was visible |
+| `TestSeeds`, a later device's cleanup (8f7f61f) | Ignores its store operations on a file that another disk has published | Justified. A second publication is still judged |
+| `TestSeeds`, rejection loops (05c8c23) | Counts only requests sent after the peer knew the version | Justified: a loop needs such requests |
+| Load in CI | Fewer tests at once | Justified. No bound changed, but no test covers a browser without CPU |
+| The independent checker's rules | Four allowances after violations | That checker is not in the repository, so only [its account](independent-check.md) was read. Each has a stated cause. Running the browsers alone removed the coverage of starved ones |
+
+The last three replacements:
+
+| Test | Verdict |
+|---|---|
+| `TestQueueLosesNoFrozenTime` | Stricter. The old test accepted that short freezes were dropped. This one requires the exact sum, exact records up to 1,000 freezes, and a mark on each merged one |
+| `TestNextInstanceDatesStoredFreezesWhateverItsWallClock` | Stricter. With a wrong wall clock the old test accepted the instance's start as the date, and this one requires the true date. The freeze is 2 s old instead of 2 hours |
+| `TestMuteAndPauseOnAnotherDeviceBindTheFirstWithoutAMajority` | The old test was expected to fail with every node down. This one must pass, for both roles and both choices, but with one node running. The old case stayed as a test of its own; no message can reach the first device in it |
+
+## After cea17701
+
+A model that wrote none of these changes judged them by reading the diff of every existing test, fixture, checker and mutant up to 963510f2,
+and the later edits of new tests. It ran nothing. Renames, added cases and expected failures that now pass with the same or more assertions are not listed.
+
+| Test | Commit | Change | Verdict |
+|---|---|---|---|
+| `TestEqualKeyframesRevealAHungCamera`, now in `TestHungCameraWithoutAFingerprintIsFrozen` | b56bc9a4 | 14 encoder settings instead of 4. The return is checked at frame 195 instead of 160. The sensor noise is 8 instead of 2 | The later return is justified by 2 s of refinement. **The noise is looser without cause**: a quiet camera's return is untested |
+| `TestCameraWithATolerableDriftStaysFresh`, `TestDelayedFrameKeepsItsAge` | b56bc9a4 | Cases of one table, within 30 ms after 20 s, instead of 10 ms after an hour and 2 ms at once | **Looser without cause**: 20 s of drift are 20 ms, so that case's age passes with no drift allowance |
+| The browser's camera with a long hidden latency | ce5e6087 | Must pass, with `cameraLatency`, over 2 pauses instead of 4 | The option is justified. **The count is looser without cause**: four made a leaked picture certain to show |
+| `TestFreezeSpansExpertRestartAndFailover` | 2d0ad143 | Silence gives a marked freeze, and an absence after 15 s, with the same total. The stall lasts 12 s instead of 10 | The records are intended. **The stall is looser without cause**: it moved off the leader's commit at 10 s |
+| `TestRebootedRegionWaitsForANodeOfAnotherThatIsDown`, `TestThirdNodeWaitsIfItCrashedTogetherWithTwoOthers` | ff26326e | Two expected failures now require no commit for 5 s instead of 15, and then recovery | The reversal is justified. **The time is looser without cause**: a substitution takes up to 7 s |
+| `TestRandomOutages`, new | f69670c5 | Two more kinds of fault, but 3 faults in each outage instead of 4 | Broader, but **the count is looser without cause** |
+| `TestChoicesHoldAcrossRandomDeviceChanges`, new | 485072fd | Peers are offline during a restore, and an expired session counts as settled | The first is a documented limit. **The second is looser without cause**: it excuses any expiry |
+| `TestWorkingCameraOnAStillSceneIsNotFrozen`, `TestCameraWithASlowClockStaysFresh` | b56bc9a4 | A blank wall is frozen, and a slow clock stays late | Looser, and justified: neither can be told from a fault. Both results are required |
+| Repeated payloads; the Go peer's clip | b56bc9a4, 4e8170c1 | Compared in `bitstream`; the square is visible | As strict |
+| Tests of the order of choices on several devices, in `engine`, `intent` and the simulation | 03f715e8 | Replaced by an exhaustive merge test, a model test, and scripts that require silence and its stated origin | Justified: an unproven successor starts muted and paused. Stricter for stops; an unmute no longer reaches another device |
+| Checker, invariant 7 and stalls | 03f715e8, f4b87347 | Exempts an imposed mute or pause, but forbids one on a single store that has stored every action. Muted speech is checked, and the allowance for a leave is gone | Justified, and otherwise stricter. The load test's peers are unattended, and most simulated users resume |
+| offline-storage: an unmute on full storage, and storage freed after a crash | 03f715e8 | The first is deleted. The second must pass, after a registration | Justified: that start is now muted, and a first instance is a documented limit |
+| The mutant of a device change | 4b3ea626 | Must be caught by the test of device changes instead of `TestSeeds` | As strict, on the same 5,000 seeds |
+| Freezes that nobody survives; exact or marked records; a step of the clock | 2d0ad143 | Two impossible expected failures are deleted. Marked records have an error bound, and three more cases must be exact | Stricter |
+| `freezes/restart_test.go`; the registry's combination of estimates | 2d0ad143 | Six tests of the deleted estimator became three of the derivation; the old rules are pinned to format 4 | Justified. The partial retry against a457f88 is gone, since nodes that old must be upgraded first |
+| Closed tabs, and the split freeze | aec686ce, b684f766 | They send a farewell | As strict. A bare closure has its own test |
+| `TestWorstSiteSurvivesAFlapOfThousands` | 737a937e | 4,000 and 16,000 sites instead of 8,000 | As strict. The period is tested in `leader` and `admin` |
+| Verified files after a restore | f8241097, f96ee0d1 | Withheld instead of published; the blocked store's refusal has a tombstone | Justified. They check the withheld bytes |
+| Ended sessions, status events, fast clocks and cancellations after a restore | f8241097 | Expected failures now require refused tokens, a separating event and no publication. Fixtures use fresh tokens of the cluster | Justified. The simulation no longer has an application's tokens |
+| Webhook expiry and eviction | f8241097 | Nothing expires; eviction is pinned to format 4 | Stricter |
+| The four tests of a backup's replacement | c0ffbfcf | Replaced by tests of dated names | As strict: no file is replaced |
+| The forced start and the lost quorum | cd7c5e09 | Lost nodes are listed, and stop once a forced node answers | Justified: both expected failures were impossible |
+| The replication fixture's check of a starting replica | ff26326e | Two new tests exempt intact replicas beside several rolled-back witnesses | Justified. No existing test uses the exemption |
+| `TestShardsOfAFailedRegionGoToSeveralSuccessors`, new | f69670c5 | 8 s instead of 7 | Justified: the handover now waits for the demotion |
+| A receiver that is cut off at the end; a file moved after an interrupted publication | 26cbc12a | Requires the unconfirmed outcome and its correction; must pass where whiteouts exist | Stricter than the expected failures. The second is skipped elsewhere |
+| The browser's redo log, overlays, handles and flushes | a0fae169 | Replaced by power losses and full disks, most in both browsers, by one atomic commit, and by upgrades from the old layers | Justified: the mechanisms are gone. A second tab must now wait for an open transaction |
+| Cleared site data; the quota | a0fae169 | A paused transfer must fail; 1.5 MB are evicted again | Stricter |
+| The browser's withheld file, new | e5dae6cc, 1440aa70 | Pauses the video, and waits for the stored size instead of a reason | Justified: the reason was ambiguous, and the outcome's assertions are the same |
+| The call page's picture, pointer and storage line | 3328d50c | The new layout and text | As strict |
+| Uplink ranks; the doctor behind a STUN-only firewall; the CA file | 1db352b4, 4116a0b1, 311a36ca | Backups over a modem; exit code 1; removal and an invalid file too | As strict or stricter |
+| `TestRelayWhoseNameResolvesLocally`, new | 370bc613 | No NAT in front of the relay | Narrower, and justified: the fixture's rule corrupted packets |
+| Standbys in a long queue, new | f5cfb742 | A real queue of joins, and a shorter detour | Stricter |
+| The simulation's final check of a degraded session | fd0b1df5 | Covers paths and requests again | Stricter |
+| CI | 35161350, af44caeb | Jobs run side by side on cores of their own, and a mutant gets two | As strict. Each test job must print a pass |
+
+All seven changes that were looser without cause are undone. Six of the restored cases pass unchanged. The quiet camera failed with three of its four settings:
+the hang was reported after 4.2 s instead of 2.5, because the changes at its keyframes counted as steps of a display. Keyframes no longer count as steps, which
+repairs two. The third shows noise in occasional predicted frames, and is a known issue.
+
+Two later changes have no verdict from another model yet. The simulation's check of muted audio now uses the exact end of a mute: it accepts a packet that starts at the unmute's
+nanosecond, and rejects a mute shorter than a packet, which it missed (0134caa1). Firefox's test of a deletion on a full disk failed 10 of 13 runs after chunks moved to IndexedDB. Its steps are unchanged, and it is
+an expected failure over up to 20 trials.
+
+## Tickets, and signals over any route
+
+A model that wrote none of these changes read each diff. "Ran" marks the verdicts that rest on a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulated talker | A random source of its own, after `TestSpeechOfAnOutageIsPlayedLateAndTheListenerIsTold` had failed | As strict, with the same limits and distribution. It changed that test's draw after a failure, but is no selected seed. Ran: seeds 1 to 20 pass |
+| Checker, paths that no grant lists | Exempts ticket paths, which `checkTicketPaths` judges | Required, and as strict for granted paths. Looser for ticket paths: any earlier grant counts as admission, and no relay's grant is matched. Only the fence, the count of admissions and the simulation's scripts cover those |
+| `TestSeeds`, its draws | A rate of 4/s, a tenth of sessions without tickets, one more fault | Broader. Seed numbers in earlier notes name other runs now. No session has only one peer without tickets |
+| `TestRetiredStandbyKeepsCarryingVideoAfterSignalingOutage` | Fixed candidates | Justified: the call otherwise leaves its standby. The links, times and assertions are the same, and it still requires the retired standby |
+| `TestOnlyPathsWithTrafficOutliveRegistryOutage` | 12 idle hours instead of 2 minutes; an allocation without a lease | Intended, and stricter: the timeout now has a lower bound too |
+| `TestLeaseExpiry` | A listed path may allocate without a lease | Intended. **But its fake ignores the period**, so nothing tested the 2 minutes that remain for an omitted path. `TestOmittedPathExpiresAfterTwoIdleMinutes` does now. Ran |
+| Firefox after a Go peer's new NAT address | No longer expected to fail | Stricter, with the same steps |
+| The simulation's check of a file without a record | It must be neither published nor left partial | Stricter |
+| `restore.test.ts` | A constant has moved | As strict |
+
+## The control plane, and freeze records
+
+Two more models that wrote none of these changes read each diff.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestSaturationFollowsTheShareOfThreads` | Replaced by two tests | As strict. The shares, the hold and the end are the same |
+| The empty disk during a promotion; the late call on satellite | No longer expected to fail | Stricter |
+| The simulation's limit on steady paths | Four in one named shape: two relays and a spare direct path | Looser for exactly that shape, and justified |
+| The simulation's fault kinds | Three more | Broader. Every seed draws other faults now |
+| `checkApproximateRecord` | Accepts a marked record in a handover without a gap, after seed 19 had failed by 125 ms | **Looser than the manual was.** The new device did wait, so the manual now says that. One of 750 runs needs it |
+| "The mark must stay an exception" | Unchanged | The rate is 0.33% on 1,200 fresh seeds, against a limit of 1%. But with 150 seeds about 3% of all changes to the engine will fail it by chance, and one commit had 4 marks, each after both peers had restarted |
+
+## Thumbnails and crowded sites
+
+Another model read each diff, and reran the tests of the corpus without thumbnails, which is their former workload.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Every camera of the corpus, the simulation and the load generator | Supplies thumbnails, which count as pictures | **Weaker** for an application without them. The corpus tests pass without thumbnails today, except the next row. Freezes are comparable only beside `thumbnail_s` |
+| Four uploads on one satellite link | No longer expected to fail | **Weaker:** without thumbnails seed 20 stalls for 1.13 s. That workload is restored as a known issue |
+| Relayed narrow links; eight calls on one link; the pausing uplink | No longer expected to fail | Stricter. The next section judges the last |
+| The new test of the ladder behind thumbnails | Its assertion could not fail | Corrected |
+
+## Tracks, legs and stored files
+
+Another model, which wrote none of these changes, gave these verdicts. "Ran" marks those that rest on a run. They omit the checker's rules for intent and fencing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CostBackup` | Files follow the video under 180 kbit/s | **A weaker promise.** Ran: a modem carried files beside a steady 64-192 kbit/s, even without video, and did not at cea17701. [Now](crowded-sites.md#a-file-beside-a-lossy-uplink) only beside an uplink that has fallen from 360 kbit/s, which is still weaker |
+| `TestGroupCallRefusesAFile` | Deleted | **Weaker:** what remained had an old sender, and ignored saved bytes and health. Restored in virtual time |
+| The resumed SFU's legs | As many as its standby legs, instead of none | **Weaker:** stale primary legs give the same count. A test in virtual time now counts primary legs |
+| The limit on steady paths | Four beside three relay paths | Looser than needed. The fourth must now be the spare direct path. Ran |
+| Four satellite uploads without thumbnails | 1,000 seeds instead of 200, after those had passed | Justified: the bug remains. But the test with thumbnails passes by chance. Ran: 3 of 1,000 seeds stall either way (2 with thumbnails before). Now a known issue too |
+| Shares of stopped relays | Decay like those of lost ones | **Weaker** after 2 minutes (360 withheld instead of 120), stricter from 270 s. Intended, and not restored |
+| The tests of `examples/receiver` and `examples/headless` | Deleted with them | **Less coverage:** nothing tests a receiver that a webhook starts, which the changelog says still works |
+| The checker's evidence, linearizability, durability, publication and ticket paths | Exemptions for an unrecorded SFU and after a switch of legs | As strict for two people. On the legs of real processes any sent packet is evidence, so that rule can hardly fail, and the others are off. Only virtual time checks them, and none checks a secondary leg |
+| The simulation's recorded frames | Only the main track's | As strict. Ran: `TestSeeds` omits none |
+| Two mutants: a relay's share, the long lease | New anchors | As strict. Ran: both are caught |
+| The shaped expert, muted speech at the SFU, the older device, three tests of tickets | No longer expected to fail | Stricter. The new node's test passes the shares itself, and a simulation covers the wiring |
+| The corpus | A last family, `long-fades` | Other bounds and draws are the same. Its bounds can fail: 17.9% of frames are fresh against 15 |
+| Virtual time's refusal, the library's counts, the early hello, the API's tests, signatures, moved helpers and examples; CI waits while CPU time is stolen | Follow the product | As strict. CI repeats no test |
+| `BenchmarkGroupSFUKill`, `BenchmarkGroupSFUCost` | Waits for a separate standby; replaced | Other workloads, so earlier figures are not comparable |
+| Hung cameras | libvpx at `-cpu-used -8` | As strict, and deterministic. Ran: every even value from -4 to -16 passes, so the value is not selected. The one failure at `8` is not reproduced |
+| The pausing uplink | No longer expected to fail | Stricter, with the same seed and limit of 2.5 s. Ran: five seeds give 1.4-1.9 s, and 1.5-1.9 s without thumbnails. The recorded trace is not covered |

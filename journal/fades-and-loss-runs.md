@@ -108,3 +108,19 @@ Ten rules that made a flow more cautious during loss or after congestion gained 
 
 On Verizon, frames that shrink in proportion to a late report again only traded one goal for another: 152 ms and 1,322 kbit/s, against 161 ms and 1,369 kbit/s (40 calls, 140 s).
 The speech at 64 kbit/s is [solved separately](narrow-link-collapse.md).
+
+## The chosen variant on new seeds
+
+The variant that lets a frame queue for a quarter of the round trip was chosen because seeds 1 to 5 pass with it. At cea17701,
+both it and the earlier eighth ran on seeds 1001 to 1300, which no tuning had used. Cells count the seeds that miss a bound of the test.
+
+| Test | A quarter (kept) | An eighth | The kept variant's worst result; bound |
+|---|---|---|---|
+| A file on a link that has faded | 15 | 15 | A stall of under 1.4 s; none |
+| Parity on a satellite link | 18 | 20 | An overhead of 1.51; 1.45 |
+| Files of a full satellite site | 15 | 16 | 94.6% fresh; 97% |
+| Four uploads | 20 | 19 | 75.6% fresh; 80%. One seed has 16 s of stall, in gaps of at most 1.1 s |
+
+So the variant gains nothing and costs nothing, and it stays. Each test passes only because its five seeds do, which has a
+probability of about three in four for any build. "0 of 30" for the faded link did not mean that it was fixed.
+`TestBoundsHoldOnHeldOutSeeds` is expected to fail on these seeds.

@@ -127,3 +127,34 @@ The simulation caught its 18 mutants by seed 132 at the latest, of 5,000 that it
 
 "firefox keeps its call and its transfers through a full disk and a reload" timed out twice while it shared four cores with another browser test and with compilers. Firefox's decoder was starved, the
 call kept recovering, and the large file had saved 1.4 and 6.1 of 8 MB after 60 s. Beside only a light test, the whole test took 37 s. It is unchanged, and needs the cores that CI gives it.
+
+## A host that steals half of the CPU time
+
+Three runs of CI on the code with tickets, thumbnails and group calls met 20-70% stolen time, and pauses of up to 2 s. None finished. Two failures were real and are fixed: the
+[crowded law at a round trip of 4 s](crowded-sites.md#a-round-trip-of-seconds), and an expected failure that had begun to pass. The others need a quiet machine:
+
+| Test | What is known |
+|---|---|
+| `TestOldEpochChangesNothing` | Failed at a lag of only 0.14-0.27 s, and passed in other runs. Once the ladder took a path restart without a wait. A link that looked fading to both peers did that on virtual time too, and [is fixed](fading-links.md#the-wait) |
+| `TestBlockedUDPFromStart/webrtc` | Two gaps of 1.4 s at a lag of 0.1 and 0.4 s; it also passed. Not traced |
+| `TestMediaAndSignalingFailOverAndReturn` | [Fixed](crowded-sites.md#a-file-beside-a-lossy-uplink): a file of 200 kB took over 15 s after the failover in five runs of six, and its case `lossy` also failed on a nearly idle machine. The Wi-Fi with 40% loss was estimated at 70 kbit/s, and the modem at 3.6 Mbit/s. |
+| `TestAllocationsReturnToZero` | Passed once and failed three times. Each pause adds fallbacks over TCP, which stay for 30 s |
+| `TestUpgradeFromThirdReleaseStallsNoCall` | Two stalls of about 1 s, each near a relay's exit. One run |
+| `choices.test.ts`, a killed browser on a full disk | Both browsers found the origin `user` once; Chromium then passed. It is unknown whether the disk had accepted the mute |
+| `thumbnail.test.ts`, Chromium to Firefox | Failed twice under load, and passed three times without |
+| `recording.test.ts`, `sound.test.ts`, `hidden-tab.test.ts` and the differential tests | Five cases, mostly in Firefox, failed under load and have no pass yet |
+| Other acceptance, site, release and browser tests | Stalls or timeouts. The acceptance and site tests among them passed in a repeat with less load; the others were not repeated |
+
+All of those passed in two later full runs, except the three of the acceptance tests [under the race detector](ci-queue.md#a-shared-host) in the first. The skipped wait and the slow file were faults of the product, and are fixed.
+
+A test of hung cameras failed once with libvpx at `-cpu-used 8`, which adapts the encoder's speed to the elapsed time. `-8` fixes that speed.
+
+## A newcomer's chat without names
+
+"three people share a call" failed once in CI, and in 4 of 40 repetitions: the third person had both messages, but no senders. Each leg delivers a roster and then the chat so far, and the device dropped the roster of a leg that was not current, but not its
+messages. The first guess was a standby that connects before the primary leg. Three virtual-time tests of that passed without any fix, because the device follows the standby at its first heartbeat. It is the other way round: the device has just switched, and the primary leg then finishes first.
+With 20% loss at the newcomer, one seed of 40 shows it. The first roster of any leg now counts.
+
+Sixteen further repetitions never became healthy, all in the five minutes in which the hypervisor took over half of the time from eight copies at once. Their cameras stalled.
+
+The test of operations failed once in 20 runs, beside a compiler on its cores. It had counted a late picture as frozen, which a freeze record rightly does not.

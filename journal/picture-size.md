@@ -68,3 +68,46 @@ bitrate saved nothing. H.264 took 24 against VP8's 37 to 55, but Go peers expect
 
 The field browser is still a third above the plain page, and the expert about 60%. What remains is the engine's worker
 with 15 to 17, the audio worklet with 3, and at the expert a WebCodecs decoder that takes 12 where WebRTC's takes 6.
+
+## Larger pictures on narrow links
+
+Chromium's VP8 encoder alone, 60 frames of the benchmark's scene. Cells are the PSNR in dB, and in parentheses the real rate where the encoder
+could not keep the plan. The fast scene pans five times as fast. Bold is the size that the SDK had chosen.
+
+| kbit/s | Scene | 90 lines | 134 | 180 | 270 | 360 |
+|---|---|---|---|---|---|---|
+| 40 | Usual | **26.6** | 27.5 | 28.3 | 29.9 (65) | |
+| | Fast | **27.6** | 28.0 | 29.3 (60) | 31.0 (122) | |
+| 64 | Usual | | **28.7** | 30.1 | 29.9 | 31.7 (88) |
+| | Fast | | **29.4** | 29.5 | 31.0 (118) | 32.5 (197) |
+| 150 | Usual | | | | **32.6** | 34.4 |
+| | Fast | | | | **32.6** | 32.5 (194) |
+
+The best size is about the largest that keeps the plan, and that depends on the scene. A larger fixed table would make fast motion skip
+half of its frames. So the earlier sizes remain as the safe ones, and the SDK tries larger ones while the frames keep their plans, with a
+backoff. From 250 kbit/s on, the earlier sizes were already the best.
+
+| Whole call, one run each | Before: lines; frames/s; dB | After |
+|---|---|---|
+| A link of 120 kbit/s | 90; 14.3; 28.0 | 180; 13.3; 30.7 |
+| A link of 220 kbit/s | 180; 14.4; 32.2 | 360; 14.4; 33.0, and 34.6 in a later run |
+
+The first version also tried 180 lines on a link of 64 kbit/s, where the plans stay at their floor and half of the frames are skipped.
+Skipped frames now count against a trial.
+
+## AV1
+
+With the SDK's rate control and a budget that changes by up to 40% every four frames, AV1 gained 0.8 to 1.5 dB on the usual scene and 1.4 to 3.3 dB
+on the fast one. On the usual scene, the 95th percentile of its frames was 1.9 to 2.3 times the budget, against 1.2 to 1.4 for VP8. Its keyframe at 180 lines is
+twice as large, and it takes about 1.7 times the processor time. In whole calls, one run each:
+
+| Link | VP8 | AV1 |
+|---|---|---|
+| 10 Mbit/s: dB; the field browser's CPU, % | 45.4; 92 | 45.6; 99 |
+| 220 kbit/s: dB | 34.6 | 36.7 |
+| 120 kbit/s: dB | 30.7 | 31.9 |
+| AT&T trace: seconds over 1 s old; in gaps; on thumbnails | 6.9; 6.6; 2.5 | 6.2; 6.3; 4.9 |
+| 64 kbit/s: the same | 1.6; 1.3; all | **6.0; 3.6**; all |
+
+It is an option and not the default, because the last row is worse and the time on thumbnails doubles on the trace. Single runs prove neither.
+The likely way to make it the default is a quantizer for each frame instead of a bitrate, and VP8 below about 100 kbit/s.

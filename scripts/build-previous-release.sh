@@ -7,7 +7,7 @@
 # Without DIRECTORY it only checks that the checkout has the history.
 set -euo pipefail
 first_commit=c525ea2
-previous_commit=bfc521f
+previous_commit=cea17701
 commit=${2:-$previous_commit}
 output_directory=${1:+$(realpath -m "$1")}
 cd "$(dirname "$0")/.."

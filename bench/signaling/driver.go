@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -98,11 +99,8 @@ func (d *driver) startSessions(ctx context.Context, count int, joinRate, fileSha
 	for index := range count {
 		time.Sleep(time.Until(start.Add(time.Duration(float64(index) / joinRate * float64(time.Second)))))
 		id, hasFile := fmt.Sprintf("bench-%x-%d", prefix, index), isInShare(index, fileShare)
-		field, err := d.startPeer(ctx, id, token.RoleField, hasFile)
+		field, err := d.startSession(ctx, id, hasFile)
 		if err != nil {
-			return err
-		}
-		if _, err := d.startPeer(ctx, id, token.RoleExpert, hasFile); err != nil {
 			return err
 		}
 		d.fieldPeers = append(d.fieldPeers, field)
@@ -115,28 +113,34 @@ func isInShare(index int, share float64) bool {
 	return int(float64(index+1)*share) > int(float64(index)*share)
 }
 
-func (d *driver) startPeer(ctx context.Context, sessionID string, role token.Role, hasFile bool) (*peer, error) {
-	peerToken, err := d.keys.Issue(sessionID, role, time.Now(), tokenLifetime)
-	if err != nil {
-		return nil, err
+// startSession returns the field peer.
+func (d *driver) startSession(ctx context.Context, sessionID string, hasFile bool) (*peer, error) {
+	var peers []*peer
+	mutex := new(sync.Mutex)
+	for _, role := range []token.Role{token.RoleField, token.RoleExpert} {
+		peerToken, err := d.keys.Issue(sessionID, role, time.Now(), tokenLifetime)
+		if err != nil {
+			return nil, err
+		}
+		peers = append(peers, &peer{
+			ctx: ctx, driver: d, isExpert: role == token.RoleExpert, sessionID: sessionID, mutex: mutex,
+			goal: &goal{metric: "join", step: wire.Step_REJOIN, minEpoch: 1, startedAt: time.Now()},
+			hello: &wire.Hello{
+				ProtocolVersion: wire.ProtocolVersion,
+				Token:           peerToken,
+				Instance:        registrytest.NewInstance(wire.GenerateID()),
+			},
+		})
 	}
-	p := &peer{
-		ctx:      ctx,
-		driver:   d,
-		isExpert: role == token.RoleExpert,
-		goal:     &goal{metric: "join", step: wire.Step_REJOIN, minEpoch: 1, startedAt: time.Now()},
-		hello: &wire.Hello{
-			ProtocolVersion: wire.ProtocolVersion,
-			Token:           peerToken,
-			Instance:        registrytest.NewInstance(wire.GenerateID()),
-		},
+	peers[0].other, peers[1].other = peers[1], peers[0]
+	for _, p := range peers {
+		go p.dialSocket()
+		d.wheel.callPeriodically(ctx, wire.ReportInterval, p.sendReport)
+		if hasFile {
+			d.wheel.callPeriodically(ctx, saveInterval, p.advanceTransfer)
+		}
 	}
-	go p.dialSocket()
-	d.wheel.callPeriodically(ctx, wire.ReportInterval, p.sendReport)
-	if hasFile {
-		d.wheel.callPeriodically(ctx, saveInterval, p.advanceTransfer)
-	}
-	return p, nil
+	return peers[0], nil
 }
 
 // runIncident calls affect for a share of the sessions within incidentSpread, and waits for their recovery.

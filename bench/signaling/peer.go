@@ -26,15 +26,20 @@ const (
 // The field peer drives attempts and offers files, and the expert saves them.
 type peer struct {
 	// ctx ends the dials.
-	ctx      context.Context
-	driver   *driver
-	hello    *wire.Hello
-	isExpert bool
+	ctx       context.Context
+	driver    *driver
+	hello     *wire.Hello
+	isExpert  bool
+	sessionID string
+	other     *peer
 
-	mutex sync.Mutex // protects the fields below
+	mutex  *sync.Mutex // protects the fields below, of both peers of the session
+	tunnel tunnelEnd
 	// socket is nil between a failure and the next dial.
 	socket   *wsloop.Conn
 	dialedAt time.Time
+	// clockOrigin is the zero of the socket's clock, which dates reports. It is zero until the first pong.
+	clockOrigin time.Time
 	// offlineUntil delays the next dial.
 	offlineUntil time.Time
 	knownVersion uint64
@@ -74,12 +79,20 @@ func (p *peer) dialSocket() {
 
 func (p *peer) sendHello(socket *wsloop.Conn) wsloop.Handler {
 	p.updateState(func() {
-		p.socket, p.hello.SessionKnown = socket, p.knownVersion > 0
+		p.socket = socket
 		p.hello.SocketSequence++
-		p.sendMessageLocked(&wire.ClientMessage{Hello: p.hello})
-		p.sendRequestLocked()
+		p.sendHelloLocked()
+		p.other.reopenTunnelLocked()
 	})
 	return p
+}
+
+func (p *peer) sendHelloLocked() {
+	p.hello.SessionKnown, p.clockOrigin = p.knownVersion > 0, time.Time{}
+	message := p.buildReportLocked()
+	message.Hello, message.Ping = p.hello, 1
+	p.sendMessageLocked(message)
+	p.sendRequestLocked()
 }
 
 func (p *peer) HandleClose() {
@@ -89,6 +102,9 @@ func (p *peer) HandleClose() {
 	p.updateState(func() {
 		delay := time.Until(p.offlineUntil)
 		switch {
+		case p.tunnel.isUsed:
+			p.socket = nil
+			return
 		case delay > 0:
 		case p.socket == nil:
 			p.driver.results.recordSample("error: dial failed", p.dialedAt)
@@ -112,6 +128,13 @@ func (p *peer) HandleMessage(payload []byte) {
 
 func (p *peer) handleMessageLocked(message *wire.ServerMessage) {
 	results := p.driver.results
+	origin := time.Now().Add(-time.Duration(message.SocketClockMs) * time.Millisecond)
+	if message.SocketClockMs > 0 && (p.clockOrigin.IsZero() || origin.Before(p.clockOrigin)) {
+		p.clockOrigin = origin
+	}
+	if message.Tunnel != nil {
+		p.other.handleTunnelFrameLocked(message.Tunnel)
+	}
 	if message.Welcome != nil && message.Error == nil && p.hello.SessionKnown {
 		results.recordSample("resume", p.dialedAt)
 	}
@@ -160,11 +183,16 @@ func (p *peer) updateState(change func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change()
-	if p.request != nil || p.grant == nil || p.socket == nil {
+	p.advanceLocked()
+}
+
+func (p *peer) advanceLocked() {
+	if p.request != nil || p.grant == nil || !p.canSendLocked() {
 		return
 	}
 	switch grant := p.grant; {
 	case p.goal == nil:
+		p.requestTunnelLocked()
 		if change, metric := p.files.takeChange(p.isExpert); change != nil {
 			p.changeMetric, p.files.changedAt = metric, time.Now()
 			p.submitLocked(registrytest.NewChanges(change))
@@ -216,18 +244,28 @@ func (p *peer) disconnect(outage time.Duration) {
 // sendReport pings with every second report, as the SDK does.
 func (p *peer) sendReport() {
 	p.updateState(func() {
-		p.reportCount++
-		status := wire.Status_HEALTHY
-		if p.goal != nil {
-			status = wire.Status_RECOVERING
+		if p.tunnel.isUsed {
+			return // The expert's message carries this report.
 		}
-		p.sendMessageLocked(
-			&wire.ClientMessage{
-				Report: &wire.Report{Epoch: p.grant.GetEpoch(), Status: status},
-				Ping:   p.reportCount % 2,
-			},
-		)
+		p.reportCount++
+		message := p.buildReportLocked()
+		message.Ping = p.reportCount % 2
+		if field := p.other; field.tunnel.isUsed && field.canSendLocked() {
+			message.Tunnel = field.signMessageLocked(field.buildReportLocked())
+		}
+		p.sendMessageLocked(message)
 	})
+}
+
+func (p *peer) buildReportLocked() *wire.ClientMessage {
+	message := &wire.ClientMessage{Report: &wire.Report{Epoch: p.grant.GetEpoch(), Status: wire.Status_HEALTHY}}
+	if p.goal != nil {
+		message.Report.Status = wire.Status_RECOVERING
+	}
+	if !p.clockOrigin.IsZero() {
+		message.SocketClockMs = time.Since(p.clockOrigin).Milliseconds()
+	}
+	return message
 }
 
 func (p *peer) advanceTransfer() { p.updateState(func() { p.files.isDue = true }) }
@@ -246,6 +284,12 @@ func (p *peer) sendRequestLocked() {
 }
 
 func (p *peer) sendMessageLocked(message *wire.ClientMessage) {
+	if p.tunnel.isUsed {
+		if p.tunnel.isOpen {
+			p.other.sendMessageLocked(&wire.ClientMessage{Tunnel: p.signMessageLocked(message)})
+		}
+		return
+	}
 	message.KnownVersion = p.knownVersion
 	if encoded, err := message.MarshalVT(); err == nil && p.socket != nil {
 		p.socket.Send(encoded)

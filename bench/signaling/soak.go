@@ -10,7 +10,6 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/wire"
-	"github.com/galewright/galewright/internal/wire/token"
 )
 
 const (
@@ -97,15 +96,14 @@ func (c *churn) runSession(ctx context.Context, index int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sessionID := fmt.Sprint("soak-", index)
-	var field *peer
-	for _, role := range []token.Role{token.RoleExpert, token.RoleField} {
-		p, err := c.startPeer(ctx, sessionID, role, isInShare(index, *fileShare))
-		if err != nil {
-			return err
-		}
-		context.AfterFunc(ctx, func() { p.disconnect(stageDuration) })
-		field = p
+	field, err := c.startSession(ctx, sessionID, isInShare(index, *fileShare))
+	if err != nil {
+		return err
 	}
+	context.AfterFunc(ctx, func() {
+		field.disconnect(stageDuration)
+		field.other.disconnect(stageDuration)
+	})
 	if runStages(field) {
 		c.completedCount.Add(1)
 	}

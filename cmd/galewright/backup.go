@@ -4,10 +4,17 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
 	"github.com/galewright/galewright/internal/platform/durablefile"
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/admin/display"
@@ -15,28 +22,64 @@ import (
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "backup FILE", Short: "Write the registry of a running cluster to a file", Args: cobra.ExactArgs(1),
+		Use:   "backup FILE",
+		Short: "Write the registry of a running cluster to a file, and keep an earlier file under a dated name",
+		Args:  cobra.ExactArgs(1),
 	}
 	return configureAPICommand(command, display.WriteBackupManifest, writeBackupFile)
 }
 
-// writeBackupFile replaces an earlier backup only with a complete one.
 func writeBackupFile(ctx context.Context, client *api.Client, args []string) (api.BackupManifest, error) {
 	var archive bytes.Buffer
 	manifest, err := client.WriteBackup(ctx, &archive)
 	if err != nil {
 		return manifest, err
 	}
-	if earlier, err := zip.OpenReader(args[0]); err == nil {
-		later, err := zip.NewReader(bytes.NewReader(archive.Bytes()), int64(archive.Len()))
+	return manifest, storeBackup(args[0], archive.Bytes())
+}
+
+// storeBackup durably writes content to path, or to the file that it links to. No rename replaces a
+// file, so neither a crash nor a concurrent command loses a backup.
+func storeBackup(path string, content []byte) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	temporaryPath := path + "." + rand.Text() + ".tmp"
+	if err := durablefile.ReplaceFile(temporaryPath, content, 0o600); err != nil {
+		return err
+	}
+	defer os.Remove(temporaryPath)
+	for {
+		err := filesystem.Host{}.RenameExclusive(temporaryPath, path)
 		if err == nil {
-			err = api.CheckBackupReplacement(earlier, later)
+			directory, _ := filepath.Split(path)
+			return durablefile.SyncDirectory(directory + ".")
 		}
-		if earlier.Close(); err != nil {
-			return manifest, fmt.Errorf("%s was not replaced: %w", args[0], err)
+		if errors.Is(err, fs.ErrExist) {
+			err = renameToDatedName(path)
+		}
+		// A concurrent command may have renamed the earlier file first.
+		if _, statErr := os.Stat(temporaryPath); err != nil && (statErr != nil || !errors.Is(err, fs.ErrNotExist)) {
+			return err
 		}
 	}
-	return manifest, durablefile.ReplaceFile(args[0], archive.Bytes(), 0o600)
+}
+
+// renameToDatedName adds the file's modification time to its name: registry.zip becomes registry-20270110T053849Z.zip.
+func renameToDatedName(path string) error {
+	status, err := os.Lstat(path)
+	if err != nil {
+		return err
+	} else if !status.Mode().IsRegular() {
+		return withExitCode(exitBadInput, fmt.Errorf("%s is not a regular file", path))
+	}
+	extension := filepath.Ext(path)
+	stem := strings.TrimSuffix(path, extension) + status.ModTime().UTC().Format("-20060102T150405Z")
+	err = filesystem.Host{}.RenameExclusive(path, stem+extension)
+	for suffix := 2; errors.Is(err, fs.ErrExist); suffix++ {
+		err = filesystem.Host{}.RenameExclusive(path, fmt.Sprintf("%s_%d%s", stem, suffix, extension))
+	}
+	return err
 }
 
 func newRestoreCommand() *cobra.Command {

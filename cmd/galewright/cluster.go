@@ -15,7 +15,7 @@ const defaultChangeTimeout = 10 * time.Minute
 
 func newClusterCommand() *cobra.Command {
 	status := configureAPICommand(
-		&cobra.Command{Use: "status", Short: "Show signaling nodes, shards and relays", Args: cobra.NoArgs},
+		&cobra.Command{Use: "status", Short: "Show signaling nodes, shards, relays and SFUs", Args: cobra.NoArgs},
 		display.WriteCluster,
 		func(ctx context.Context, client *api.Client, _ []string) (api.Cluster, error) {
 			return client.FetchClusterStatus(ctx)
@@ -45,12 +45,15 @@ func newClusterCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{add, replace} {
 		command.Flags().StringVar(&zone, "zone", "", "failure domain of the new node")
 	}
-	var isCancellation, isSignaling bool
+	var isCancellation, isSignaling, isSFU bool
 	var drain *cobra.Command
-	drain = newChangeCommand("drain ID", "Move all sessions off a relay or a signaling node, and wait for that", 1,
+	drain = newChangeCommand("drain ID", "Move all sessions off a relay, a signaling node or an SFU, and wait for that", 1,
 		func(ctx context.Context, client *api.Client, args []string) (api.Cluster, error) {
 			if isSignaling {
 				return client.SetNodeDraining(ctx, args[0], !isCancellation)
+			}
+			if isSFU {
+				return client.SetSFUDraining(ctx, args[0], !isCancellation)
 			}
 			if !isCancellation {
 				warnOfLastRelay(ctx, drain, client, args[0])
@@ -59,7 +62,9 @@ func newClusterCommand() *cobra.Command {
 		})
 	drain.Flags().BoolVar(&isCancellation, "cancel", false, "let the node take sessions again")
 	drain.Flags().BoolVar(&isSignaling, "signaling", false, "the ID is that of a signaling node, not of a relay")
-	return newCommandGroup("cluster", "Show and change signaling nodes and relays",
+	drain.Flags().BoolVar(&isSFU, "sfu", false, "the ID is that of an SFU, not of a relay")
+	drain.MarkFlagsMutuallyExclusive("signaling", "sfu")
+	return newCommandGroup("cluster", "Show and change signaling nodes, relays and SFUs",
 		status, add, remove, replace, drain, newBackupCommand(), newRestoreCommand())
 }
 

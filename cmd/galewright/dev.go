@@ -37,6 +37,7 @@ func newDevCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&config.SignalingCount, "signaling", 5, "`count` of signaling nodes")
 	command.Flags().IntVar(&config.RelayCount, "relays", 3, "`count` of relays")
+	command.Flags().IntVar(&config.SFUCount, "sfus", 2, "`count` of SFUs, for group calls")
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "keep sessions, secrets, addresses and logs in `DIR` (default: a temporary directory)")
 	command.Flags().Uint16Var(&pagePort, "page-port", 0, "loopback `port` of the call page; browser storage is kept per port (default: a free one)")
 	command.Flags().DurationVar(&restartDelay, "restart-delay", defaultRestartDelay,
@@ -78,9 +79,13 @@ func runDevCluster(
 	if err := printDevCluster(command.OutOrStdout(), cluster, page, config.DataDirectory, sessionID); err != nil {
 		return err
 	}
+	if err := printDevGroupCall(command.Context(), command.OutOrStdout(), cluster, page, sessionID+"-group"); err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "\nThe cluster is ready. Press Ctrl-C to stop it. Kill a node's process to try a failure.")
 	var restarters sync.WaitGroup
 	output := log.New(command.OutOrStdout(), "", log.Ltime)
-	for _, node := range cluster.ListNodes() {
+	for _, node := range cluster.ListAllNodes() {
 		restarters.Go(func() { restartAfterExits(command.Context(), node, restartDelay, output) })
 	}
 	restarters.Wait()
@@ -88,7 +93,7 @@ func runDevCluster(
 }
 
 func printDevNodes(ctx context.Context, output io.Writer, cluster *localcluster.Cluster) error {
-	for _, node := range cluster.ListNodes() {
+	for _, node := range cluster.ListAllNodes() {
 		stats, err := node.GetStats(ctx)
 		if err != nil {
 			return err
@@ -100,7 +105,7 @@ func printDevNodes(ctx context.Context, output io.Writer, cluster *localcluster.
 
 // createSessions keeps the printed tokens usable for their whole lifetime, since only a recent one creates its session.
 func createSessions(ctx context.Context, cluster *localcluster.Cluster, ids ...string) error {
-	client, err := api.NewClient([]string{cluster.Signaling[0].GetAdminURL()}, cluster.GetAPIKey(), nil)
+	client, err := cluster.NewAPIClient()
 	if err != nil {
 		return err
 	}
@@ -118,7 +123,7 @@ func printDevCluster(
 	fmt.Fprintf(output, "%-14s %s\n%-14s %s\n", "data and logs", directory, "token key", cluster.GetTokenKeyFlag())
 	adminURL, apiKey := cluster.Signaling[0].GetAdminURL(), cluster.GetAPIKey()
 	fmt.Fprintf(output, "%-14s %s/#key=%s\n", "console", adminURL, apiKey)
-	fmt.Fprintf(output, "\nFor galewright token, sessions and cluster:\n  export GALEWRIGHT_ADMIN_URL=%s GALEWRIGHT_API_KEY=%s\n", adminURL, apiKey)
+	fmt.Fprintf(output, "\nFor galewright token, sessions, calls and cluster:\n  export GALEWRIGHT_ADMIN_URL=%s GALEWRIGHT_API_KEY=%s\n", adminURL, apiKey)
 	fmt.Fprintf(output, "\nTo move a file through the session %s, run in two terminals:\n", sessionID)
 	commands := map[token.Role]string{token.RoleExpert: "receive inbox", token.RoleField: "send FILE"}
 	for _, role := range []token.Role{token.RoleExpert, token.RoleField} {
@@ -137,7 +142,26 @@ func printDevCluster(
 		}
 		fmt.Fprintf(output, "  %-10s  %s\n", labels[role], page.FormatLink(issued, cluster.ListURLs()))
 	}
-	_, err := fmt.Fprintln(output,
-		"\nThe cluster is ready. Press Ctrl-C to stop it. Kill a node's process to try a failure.")
-	return err
+	return nil
+}
+
+// printDevGroupCall creates a call of three people, if the cluster has an SFU.
+func printDevGroupCall(ctx context.Context, output io.Writer, cluster *localcluster.Cluster, page *callpage.Server, callID string) error {
+	if len(cluster.SFUs) == 0 {
+		return nil
+	}
+	client, err := cluster.NewAPIClient()
+	if err != nil {
+		return err
+	}
+	participants := []api.NewParticipant{{Name: "Ana", Role: "field"}, {Name: "Ben", Role: "expert"}, {Name: "Chloe", Role: "expert"}}
+	created, err := client.CreateCall(ctx, api.CreateCallRequest{ID: callID, Topology: "auto", Participants: participants})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "\nTo make the group call %s, in which Ana is the technician, open these; 'galewright calls add' invites more:\n", callID)
+	for _, participant := range created.Call.Participants {
+		fmt.Fprintf(output, "  %-10s  %s\n", participant.Name, page.FormatLink(created.Tokens[participant.ID].Token, cluster.ListURLs()))
+	}
+	return nil
 }

@@ -23,7 +23,7 @@ func newDoctorCommand() *cobra.Command {
 		Long: "Test name lookups, signaling nodes and relay transports on each uplink, and say what to ask the\n" +
 			"firewall's owner for. It needs no token and joins no session.\n\n" +
 			"Each flag can also be set in the environment: --ca-file as GALEWRIGHT_CA_FILE.\n" +
-			"The exit code is 0 if a node and a relay can be reached, 1 if not, and 2 for a bad flag or file.",
+			"The exit code is 0 if a node answers and a relay carries data, 1 if not, and 2 for a bad flag or file.",
 		Args: cobra.NoArgs,
 		PreRunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := setFlagsFromEnvironment(command.Flags()); err != nil {
@@ -55,7 +55,7 @@ func newDoctorCommand() *cobra.Command {
 				err = report.WriteText(command.OutOrStdout())
 			}
 			if err == nil && !report.OK {
-				return errors.New("no signaling node or no relay can be reached")
+				return errors.New("no signaling node can be reached, or no relay carries data")
 			}
 			return err
 		},

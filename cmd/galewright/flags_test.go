@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/server/keys"
 )
 
@@ -40,7 +39,6 @@ func TestSecretFlagSourcesAndEncodings(t *testing.T) {
 }
 
 func TestRunningCommandTrustsAnAuthorityAddedToItsFile(t *testing.T) {
-	knownissue.ExpectFailure(t, "the added authority is not trusted")
 	earlier, err := keys.GenerateAuthority("earlier")
 	require.NoError(t, err)
 	added, err := keys.GenerateAuthority("added")
@@ -60,18 +58,20 @@ func TestRunningCommandTrustsAnAuthorityAddedToItsFile(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "ca.pem")
 	require.NoError(t, os.WriteFile(path, []byte(earlierAuthority.EncodeCertificate()), 0o600))
-	running, err := loadClientTLS(path)
+	getTLS, err := watchClientTLS(path)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, []byte(earlierAuthority.EncodeCertificate()+addedAuthority.EncodeCertificate()), 0o600))
-	restarted, err := loadClientTLS(path)
-	require.NoError(t, err)
-	connect := func(config *tls.Config) error {
-		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), config)
+	connect := func() error {
+		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), getTLS())
 		if err == nil {
 			_ = conn.Close() // Only the handshake matters.
 		}
 		return err
 	}
-	require.NoError(t, connect(restarted))
-	require.NoError(t, connect(running), "the added authority is not trusted")
+	require.ErrorAs(t, connect(), new(x509.UnknownAuthorityError))
+	require.NoError(t, os.WriteFile(path, []byte(earlierAuthority.EncodeCertificate()+addedAuthority.EncodeCertificate()), 0o600))
+	require.NoError(t, connect(), "the added authority is not trusted")
+	require.NoError(t, os.Truncate(path, 0))
+	require.NoError(t, connect(), "an invalid file has replaced the valid one")
+	require.NoError(t, os.WriteFile(path, []byte(earlierAuthority.EncodeCertificate()), 0o600))
+	require.ErrorAs(t, connect(), new(x509.UnknownAuthorityError))
 }

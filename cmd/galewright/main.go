@@ -23,8 +23,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		newSignalingCommand(), newRelayCommand(), newGenerateCommand(), newRotateCommand(),
-		newTokenCommand(), newSessionsCommand(), newClusterCommand(),
+		newSignalingCommand(), newRelayCommand(), newSFUCommand(), newGenerateCommand(), newRotateCommand(),
+		newTokenCommand(), newSessionsCommand(), newCallsCommand(), newFilesCommand(), newClusterCommand(),
 		newSendCommand(), newReceiveCommand(), newDoctorCommand(),
 		newVersionCommand(),
 	)

@@ -27,6 +27,13 @@ func newRelayCommand() *cobra.Command {
 	})
 }
 
+func newSFUCommand() *cobra.Command {
+	return configureNodeCommand(daemon.SFU, &cobra.Command{
+		Use: "sfu", Short: "Run one selective forwarding unit, for group calls",
+		Long: "Run one selective forwarding unit, for group calls. On SIGINT or SIGTERM it drains before it exits.",
+	})
+}
+
 func configureNodeCommand(kind daemon.Kind, command *cobra.Command) *cobra.Command {
 	command.Long += nodeCommandHelp
 	command.Args = cobra.NoArgs

@@ -79,6 +79,6 @@ func (f *peerFlags) resolveConfig(flags *pflag.FlagSet) (err error) {
 	if f.config.UplinkCosts, err = filecopy.ParseUplinkCosts(f.uplinkCosts); err != nil {
 		return fmt.Errorf("--uplink-cost: %w", err)
 	}
-	f.config.TLS, err = loadClientTLS(f.caFile)
+	f.config.GetTLS, err = watchClientTLS(f.caFile)
 	return err
 }

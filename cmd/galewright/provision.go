@@ -25,6 +25,9 @@ func newGenerateCommand() *cobra.Command {
     settings: {egress-mbps: 1000}
     nodes:
       - {id: 1, host: 10.0.1.1, public-host: 203.0.113.1}
+  sfu:  # optional, for group calls
+    nodes:
+      - {id: 1, host: 10.0.2.1}
 
 Nodes may also have a region. A layout in several regions must survive the loss of any one.
 A later run keeps the keys, applies changes of the file, and renews all certificates for a year.`,

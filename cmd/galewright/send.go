@@ -18,7 +18,10 @@ func newSendCommand() *cobra.Command {
 		Long: `Send files of up to 2 GiB each to the other peer of a session, encrypted end to end.
 
 The command waits for the other peer, continues through outages, and exits when every
-file is saved and verified. After an interruption, the same command resumes.`,
+file is saved and verified. After an interruption, the same command resumes.
+
+With the token of a participant in a call with storage, the files go into that storage,
+which can read them, and no other participant is needed.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := command.Flags()

@@ -91,7 +91,7 @@ func newListSessionsCommand() *cobra.Command {
 	flags := command.Flags()
 	statuses := flags.StringSlice("status", nil,
 		"only these `statuses`: connecting, healthy, recovering, degraded, absent, paused, ended")
-	search := flags.String("search", "", "only sessions with this `TEXT` in their ID or in a token's subject")
+	search := flags.String("search", "", "only sessions with this `TEXT` in their ID, their site or a token's subject")
 	subject := flags.String("subject", "", "only sessions of the token subject `NAME`")
 	order := flags.String("order", "id",
 		"id, or for the sessions that have frozen: latest_freeze, longest_freeze or total_freeze")

@@ -28,3 +28,10 @@ relay:
     tls-key: /etc/public-tls/tls.key
   nodes:
     - {id: 1, host: localhost}
+sfu:
+  settings:
+    signaling-url: wss://signaling.example.com # The load balancer, under the name of its certificate.
+  nodes:
+    - {id: 1, host: localhost}
+# For files in group calls. The Secret "storage" holds the credentials; see docs/stored-files.md.
+# storage: {location: "s3://BUCKET/PREFIX"}

@@ -11,6 +11,7 @@ spec:
   ports:
     - {name: mesh, port: 7401}
     - {name: relay-control, port: 7402}
+    - {name: sfu-control, port: 7405}
 ---
 # For peers. Any node serves any session, and TLS ends in the pod.
 apiVersion: v1

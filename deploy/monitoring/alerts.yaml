@@ -10,9 +10,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of sessions are degraded"
-          description: Run "galewright sessions list --status degraded". The reason lease_expired marks sessions whose peers are offline.
+          description: Run "galewright sessions list --status degraded". The reason lease_expired marks sessions whose peers are offline, and connection_closed killed programs or a failed proxy.
       - alert: GalewrightCallsLost
-        # Also covers outages whose sessions count as absent: a failed proxy, or a long silence of both peers.
+        # Also covers outages whose sessions count as absent after a long silence of both peers.
         expr: >-
           sum(galewright_sessions{status=~"healthy|paused"})
           < 0.5 * (sum(galewright_sessions{status=~"healthy|paused"} offset 5m) >= 100)
@@ -77,7 +77,7 @@ groups:
           summary: "A shard of {{ $labels.instance }} is near the 48 MiB at which it begins to refuse files"
           description: End unused sessions, or shorten session-retention and session-idle-timeout.
       - alert: GalewrightNodeNotReady
-        expr: galewright_ready == 0 unless galewright_relay_draining == 1 unless galewright_signaling_draining == 1
+        expr: galewright_ready == 0 unless galewright_relay_draining == 1 unless galewright_signaling_draining == 1 unless galewright_sfu_draining == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -128,6 +128,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Shard leaders time out repeatedly. Check the network and the CPU of the signaling nodes
+      - alert: GalewrightNodeDegraded
+        expr: max_over_time(galewright_gateway_degraded[2m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Peers find {{ $labels.instance }} lossy or slow, and move to other nodes. Check its network and CPU"
 
   - name: galewright-relays
     rules:
@@ -143,6 +149,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Sessions fail on one relay more than on the others. "galewright cluster status" names it
+      - alert: GalewrightRelayDegraded
+        expr: max(max_over_time(galewright_pool_degraded_relays[2m])) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: Peers find a relay lossy or slow, so calls avoid it. "galewright cluster status" names it. Check its network and CPU
       - alert: GalewrightRelayCapacityLow
         expr: sum(rate(galewright_relay_forwarded_bytes_total[5m])) / sum(galewright_relay_egress_limit_bytes_per_second) > 0.7
         for: 10m
@@ -171,8 +183,41 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Most webhook requests fail. Events stay in the registry and are retried
+      - alert: GalewrightWebhookOutboxFilling
+        expr: max(galewright_webhook_outbox_fill_ratio) > 0.25
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Undelivered webhook events fill a shard's outbox. From 0.5 files wait, and from 0.75 new sessions are refused
       - alert: GalewrightWebhookEventsLost
-        expr: sum(increase(galewright_webhook_evicted_events_total[10m]) + increase(galewright_webhook_expired_events_total[10m])) > 0
+        expr: sum(increase(galewright_webhook_evicted_events_total[10m])) > 0
         labels: {severity: critical}
         annotations:
           summary: Undelivered webhook events were deleted
+
+  - name: galewright-sfus
+    rules:
+      - alert: GalewrightGroupCallsUnplaced
+        expr: sum(galewright_group_calls_unplaced) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} group calls have no SFU, and so no picture or sound"
+          description: Start an SFU, cancel a drain, or raise max-legs. Every SFU must list every signaling node.
+      - alert: GalewrightSFUDown
+        expr: max(galewright_sfus{state="down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An SFU has stopped reporting. "galewright cluster status" names it
+      - alert: GalewrightSFUCapacityLow
+        expr: sum(galewright_sfu_legs) / sum(galewright_sfu_max_legs) > 0.7
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "SFUs use {{ $value | humanizePercentage }} of their legs"
+      - alert: GalewrightSFUDropsMessages
+        expr: increase(galewright_sfu_dropped_messages_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has dropped messages for a participant who was too far behind"

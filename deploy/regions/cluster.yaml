@@ -16,3 +16,8 @@ relay:
     - {id: 22, region: us, zone: b, host: 10.2.1.2, public-host: 198.51.100.2}
     - {id: 31, region: asia, zone: a, host: 10.3.1.1, public-host: 203.0.113.1}
     - {id: 32, region: asia, zone: b, host: 10.3.1.2, public-host: 203.0.113.2}
+sfu:
+  nodes:
+    - {id: 11, region: eu, host: 10.1.2.1}
+    - {id: 21, region: us, host: 10.2.2.1}
+    - {id: 31, region: asia, host: 10.3.2.1}

@@ -39,20 +39,37 @@ func (e *encoder) encodePicture(plan client.FramePlan, pixels []byte) error {
 	ratio := float64(plan.Bitrate) / float64(e.bitrate)
 	if e.input == nil || plan.Keyframe || ratio < minBitrateRatio || ratio > maxBitrateRatio {
 		e.stopProcess()
-		if err := e.startProcess(plan.Bitrate); err != nil {
+		// The buffer size limits a keyframe to a quarter of a second at the bitrate.
+		options := fmt.Sprintf("-x264-params keyint=infinite:scenecut=0 -b:v %d -maxrate %[1]d -bufsize %d", plan.Bitrate, plan.Bitrate/4)
+		if err := e.startProcess(options); err != nil {
+			return err
+		}
+		e.bitrate = plan.Bitrate
+	}
+	return e.writePicture(plan, pixels)
+}
+
+// encodeThumbnail makes every frame a coarse keyframe, so that no plan needs a new process.
+func (e *encoder) encodeThumbnail(plan client.FramePlan, pixels []byte) error {
+	if e.input == nil {
+		// The filter removes the unit in which x264 lists its settings, which is as large as a thumbnail.
+		options := fmt.Sprintf("-s %dx%d -g 1 -qp 46 -bsf:v filter_units=remove_types=6", client.ThumbnailWidth, client.ThumbnailHeight)
+		if err := e.startProcess(options); err != nil {
 			return err
 		}
 	}
+	return e.writePicture(plan, pixels)
+}
+
+func (e *encoder) writePicture(plan client.FramePlan, pixels []byte) error {
 	e.plans <- plan
 	_, err := e.input.Write(pixels)
 	return err
 }
 
-func (e *encoder) startProcess(bitrate client.Bitrate) error {
-	// The buffer size limits a keyframe to a quarter of a second at bitrate.
+func (e *encoder) startProcess(codecOptions string) error {
 	options := fmt.Sprintf("-f rawvideo -r %d -probesize 32 -i pipe:0 -map 0 -threads 1 -c:v libx264 -preset veryfast -tune zerolatency "+
-		"-profile:v baseline -x264-params keyint=infinite:scenecut=0 -b:v %d -maxrate %[2]d -bufsize %d",
-		frameRate, bitrate, bitrate/4)
+		"-profile:v baseline %s", frameRate, codecOptions)
 	command := newFFmpeg(context.Background(), listPictureOptions(), strings.Fields(options), listOutputOptions("h264"))
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
@@ -62,7 +79,7 @@ func (e *encoder) startProcess(bitrate client.Bitrate) error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	e.bitrate, e.input = bitrate, input
+	e.input = input
 	e.plans, e.exited = make(chan client.FramePlan, maxPendingPlanCount), make(chan struct{})
 	go func() {
 		defer close(e.exited)

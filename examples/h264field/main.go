@@ -1,5 +1,5 @@
 // H264field is a field unit that encodes a live camera to H.264, at the bitrate and with the
-// keyframes that the session asks for. Its arguments are ffmpeg's options for the camera. It needs ffmpeg 5.1 or later.
+// keyframes and thumbnails that the session asks for. Its arguments are ffmpeg's options for the camera. It needs ffmpeg 5.1 or later.
 //
 //	export GALEWRIGHT_URL=ws://ADDRESS GALEWRIGHT_TOKEN=FIELD_TOKEN   # printed by galewright dev
 //	go run ./examples/h264field -f v4l2 -i /dev/video0
@@ -33,6 +33,8 @@ func main() {
 		Token:  client.StaticToken(os.Getenv("GALEWRIGHT_TOKEN")),
 		Store:  client.NewDirectoryStore(filepath.Join(cacheDirectory, "h264field")),
 		Logger: slog.Default(),
+		// Nobody is there to resume the video if the cache directory is cleared.
+		UnattendedChoices: &client.MediaChoices{},
 	})
 	stop()
 	if err != nil {
@@ -44,7 +46,7 @@ func main() {
 func streamCamera(ctx context.Context, inputOptions []string, config client.Config) error {
 	config.Video.Codec = client.CodecH264
 	config.Video.FrameRate = frameRate
-	// This encoder has one picture size, so a narrow link must lower the frame rate instead of asking for thumbnails.
+	// This encoder has one picture size, so a narrow link must lower the frame rate instead of the size.
 	config.Video.MinBitrate = max(config.Video.MinBitrate, minBitrate)
 	session, err := client.Connect(ctx, config)
 	if err != nil {
@@ -52,8 +54,9 @@ func streamCamera(ctx context.Context, inputOptions []string, config client.Conf
 	}
 	defer session.Close()
 
-	videoEncoder := &encoder{frameEncoded: session.SendFrame}
+	videoEncoder, thumbnailEncoder := &encoder{frameEncoded: session.SendFrame}, &encoder{frameEncoded: session.SendFrame}
 	defer videoEncoder.stopProcess()
+	defer thumbnailEncoder.stopProcess()
 	for picture, err := range capturePictures(ctx, inputOptions) {
 		if ctx.Err() != nil || session.GetStatus().Status == client.Ended {
 			break
@@ -63,6 +66,11 @@ func streamCamera(ctx context.Context, inputOptions []string, config client.Conf
 		capture := client.Capture{Time: picture.capturedAt, Fingerprint: client.ComputeFingerprint(picture.pixels)}
 		if plan, encode := session.PlanCapturedFrame(capture); encode {
 			if err := videoEncoder.encodePicture(plan, picture.pixels); err != nil {
+				return err
+			}
+		}
+		if plan, encode := session.PlanThumbnail(); encode {
+			if err := thumbnailEncoder.encodeThumbnail(plan, picture.pixels); err != nil {
 				return err
 			}
 		}

@@ -15,6 +15,8 @@ import (
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/harness/testsupport"
+	"github.com/galewright/galewright/internal/peer/bitstream"
+	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -51,6 +53,29 @@ func TestEncoderFollowsBitrate(t *testing.T) {
 	videoEncoder.stopProcess()
 	for _, bitrate := range bitrates {
 		require.InEpsilon(t, int(bitrate), sizes[bitrate]*8*frameRate/framesPerBitrate, 0.25)
+	}
+}
+
+func TestEachThumbnailIsASmallKeyframeThatNeedsNoLaterPicture(t *testing.T) {
+	frames := make(chan client.EncodedFrame, 1)
+	thumbnailEncoder := &encoder{frameEncoded: func(_ client.FramePlan, frame client.EncodedFrame) bool {
+		frames <- frame
+		return true
+	}}
+	defer thumbnailEncoder.stopProcess()
+	frameCount := 0
+	for picture, err := range capturePictures(t.Context(), listCameraOptions(t)) {
+		require.NoError(t, err)
+		require.NoError(t, thumbnailEncoder.encodeThumbnail(client.FramePlan{}, picture.pixels))
+		poller.WaitUntil(t, "the thumbnail is encoded", func() bool { return len(frames) > 0 })
+		frame := <-frames
+		require.NoError(t, bitstream.ValidateFrame(wire.Frame{
+			FrameHeader: wire.FrameHeader{Codec: wire.CodecH264, Keyframe: true}, Payload: frame.Payload,
+		}))
+		require.Less(t, len(frame.Payload), 1000)
+		if frameCount++; frameCount == 3 {
+			break
+		}
 	}
 }
 

@@ -68,6 +68,7 @@ func (b *testbed) newPeerConfig(role client.Role) client.Config {
 	tokenRole := map[client.Role]token.Role{client.Field: token.RoleField, client.Expert: token.RoleExpert}[role]
 	return client.Config{
 		URLs: b.cluster.ListURLs(), Network: b.hosts[role], Store: client.NewDirectoryStore(filepath.Join(b.directory, string(tokenRole))),
+		UnattendedChoices: &client.MediaChoices{},
 		Token: func(context.Context) (string, error) {
 			return b.cluster.IssueToken("vp8stream", tokenRole, time.Hour)
 		},

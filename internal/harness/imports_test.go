@@ -10,7 +10,7 @@ import (
 )
 
 var productionPatterns = []string{
-	"./client/...", "./cmd/...",
+	"./client/...", "./cmd/...", "./mobile",
 	"./internal/peer/...", "./internal/platform/...", "./internal/server/...", "./internal/wire/...",
 }
 

@@ -13,7 +13,7 @@ func TestEarlyHelloMatchesBrowserEncoding(t *testing.T) {
 	header, err := os.ReadFile("testdata/early_hello.txt")
 	require.NoError(t, err)
 	hello := &Hello{ProtocolVersion: ProtocolVersion, Token: "token", SocketSequence: 1, Instance: &Instance{
-		Id: 0x0100beeffbfeffff, StoreId: "store", StartCount: 1_800_000_000_000, IsBrowser: true,
+		Id: 0x0100beeffbfeffff, StoreId: "store", StartCount: 1_800_000_000_000, IsBrowser: true, SwitchesLegs: true,
 	}, MeasuresRegions: true}
 	require.Equal(t, string(header), strings.Join(FormatSubprotocols(hello), ", "))
 	require.True(t, hello.EqualVT(ParseEarlyHello(string(header))))

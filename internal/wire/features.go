@@ -16,10 +16,25 @@ const (
 	FeatureBlindSending Features = 1 << 3
 	// FeatureIntentReceipts is the receipt for an intent in a heartbeat, and the parts of a large intent.
 	FeatureIntentReceipts Features = 1 << 4
+	// FeaturePeerMessages is the PeerMessage in the stream of tunnel frames.
+	FeaturePeerMessages Features = 1 << 5
+	// FeatureThumbnail is announced by a receiver of video that has a decoder for EncodingThumbnail of CameraTrack.
+	FeatureThumbnail Features = 1 << 8
+	// FeatureAV1 is announced by a receiver of video that decodes CodecAV1.
+	FeatureAV1 Features = 1 << 9
+	// FeatureTracks is the TrackReport, and the records of the tracks that it has negotiated.
+	FeatureTracks Features = 1 << 10
+	// FeatureGroupCalls is the sender of a message, the list of participants, and the faults of other legs.
+	FeatureGroupCalls Features = 1 << 12
+	// FeatureSFU is announced by an SFU, which can read what passes through it.
+	FeatureSFU Features = 1 << 13
+	// FeatureSpeakers is announced by a device that plays several speakers at once. An SFU then numbers each packet's speaker.
+	FeatureSpeakers Features = 1 << 14
 )
 
 // SupportedFeatures is the set of this release.
-const SupportedFeatures = FeatureBlindSending | FeatureIntentReceipts | FeatureMessageReceipts | FeatureSpeechRepair
+const SupportedFeatures = FeatureBlindSending | FeatureIntentReceipts | FeatureMessageReceipts | FeatureSpeechRepair |
+	FeaturePeerMessages | FeatureGroupCalls | FeatureTracks
 
 // Has reports whether f contains all of features.
 func (f Features) Has(features Features) bool { return f&features == features }

@@ -15,6 +15,9 @@ const (
 	MaxMetadataSize     = 1024
 )
 
+// SFUStoreID is the Instance.StoreId of every SFU, so that the registry orders their instances by the start count alone.
+const SFUStoreID = "sfu"
+
 // FileDescription is what an application says about a file that it sends.
 type FileDescription struct {
 	// Name and Directory may be any text. Slashes separate the elements of Directory.

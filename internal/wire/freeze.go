@@ -45,6 +45,8 @@ func (s FreezeSource) GetUsualEnd() FreezeEnd {
 		return FreezeEnd_DEVICE_RESUMED
 	case FreezeSource_EXPERT_AWAY:
 		return FreezeEnd_EXPERT_RETURNED
+	case FreezeSource_EXPERT_HANDOVER:
+		return FreezeEnd_HANDOVER_COMPLETED
 	default:
 		return FreezeEnd_CONNECTION_RETURNED
 	}

@@ -1,5 +1,7 @@
 package wire
 
+import "slices"
+
 // CountUsablePaths returns the number of paths of kind that are not retired.
 func (g *Grant) CountUsablePaths(kind PathKind) (count int) {
 	for _, path := range g.GetPaths() {
@@ -20,16 +22,43 @@ func (g *Grant) HasSparePath(kind PathKind) bool {
 	return false
 }
 
-// AcceptsSparePath reports whether a spare path of kind may be added: there is none,
-// or a retired one is the only path of that kind besides the active path.
+// GetMaxRelayCount returns how many usable relay paths the session keeps side by side.
+func (g *Grant) GetMaxRelayCount() int {
+	switch isRelayed := g.FindPath(PathID(g.GetActivePath())).GetKind() == PathKind_RELAY; {
+	case isRelayed && g.KeepsThirdRelay:
+		return 3
+	case isRelayed || g.GetKeepsTwoRelays():
+		return 2
+	}
+	return 1
+}
+
+// hasOnlyUsableRelays reports whether the session has count relay paths, of which none is retired.
+func (g *Grant) hasOnlyUsableRelays(count int) bool {
+	isRetiredRelay := func(path *Path) bool { return path.GetKind() == PathKind_RELAY && path.Retired }
+	return g.CountUsablePaths(PathKind_RELAY) == count && !slices.ContainsFunc(g.GetPaths(), isRetiredRelay)
+}
+
+// LacksSecondRelay reports whether the session keeps two relay paths but has only one, which is usable.
+func (g *Grant) LacksSecondRelay() bool { return g.GetKeepsTwoRelays() && g.hasOnlyUsableRelays(1) }
+
+// LacksThirdRelay reports whether the session keeps three relay paths but has only two, which are usable.
+func (g *Grant) LacksThirdRelay() bool { return g.GetMaxRelayCount() == 3 && g.hasOnlyUsableRelays(2) }
+
+// AcceptsSparePath reports whether a spare path of kind may be added: there is none, it is the second or third relay
+// path, or the paths of that kind besides the active one are retired, and no more than the session keeps.
 func (g *Grant) AcceptsSparePath(kind PathKind) bool {
-	inactiveCount, isRetired := 0, false
+	inactiveCount, maxInactiveCount, areRetired := 0, 1, true
+	if kind == PathKind_RELAY {
+		maxInactiveCount = max(g.GetMaxRelayCount()-1, 1)
+	}
 	for _, path := range g.GetPaths() {
 		if path.GetKind() == kind && path.Id != g.ActivePath {
-			inactiveCount, isRetired = inactiveCount+1, path.Retired
+			inactiveCount, areRetired = inactiveCount+1, areRetired && path.Retired
 		}
 	}
-	return !g.HasSparePath(kind) || inactiveCount == 1 && isRetired
+	return !g.HasSparePath(kind) || inactiveCount > 0 && inactiveCount <= maxInactiveCount && areRetired ||
+		kind == PathKind_RELAY && (g.LacksSecondRelay() || g.LacksThirdRelay())
 }
 
 // GetPathKind returns the kind of the single path that s puts in use, if there is one.

@@ -9,9 +9,50 @@ import (
 	protobuf_go_lite "github.com/aperturerobotics/protobuf-go-lite"
 	io "io"
 	slices "slices"
+	strconv "strconv"
 )
 
 // The control message in the header of a datagram between peers.
+
+// Whether a leg of a group call carries the video.
+type LegUse int32
+
+const (
+	LegUse_LEG_USE_ACTIVE LegUse = 0
+	// From a device: another of its legs does. From an SFU to a viewer: no publisher sends
+	// through this SFU. From an SFU to the publisher: some participant is not connected to it.
+	LegUse_LEG_USE_IDLE LegUse = 1
+	// From a device: as LEG_USE_IDLE, and the video on that other leg is fresh and moves.
+	LegUse_LEG_USE_IDLE_WITH_PICTURE LegUse = 2
+)
+
+// Enum value maps for LegUse.
+var (
+	LegUse_name = map[int32]string{
+		0: "LEG_USE_ACTIVE",
+		1: "LEG_USE_IDLE",
+		2: "LEG_USE_IDLE_WITH_PICTURE",
+	}
+	LegUse_value = map[string]int32{
+		"LEG_USE_ACTIVE":            0,
+		"LEG_USE_IDLE":              1,
+		"LEG_USE_IDLE_WITH_PICTURE": 2,
+	}
+)
+
+func (x LegUse) Enum() *LegUse {
+	p := new(LegUse)
+	*p = x
+	return p
+}
+
+func (x LegUse) String() string {
+	name, valid := LegUse_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
 
 type Control struct {
 	unknownFields []byte
@@ -121,6 +162,8 @@ type Heartbeat struct {
 	FreshCapturedAtMs uint64 `protobuf:"varint,2,opt,name=fresh_captured_at_ms,json=freshCapturedAtMs,proto3" json:"freshCapturedAtMs,omitempty"`
 	// From the expert: fresh video is sustained.
 	VideoSustained bool `protobuf:"varint,3,opt,name=video_sustained,json=videoSustained,proto3" json:"videoSustained,omitempty"`
+	// From the expert: its newest picture is a thumbnail.
+	ShowsThumbnail bool `protobuf:"varint,47,opt,name=shows_thumbnail,json=showsThumbnail,proto3" json:"showsThumbnail,omitempty"`
 	// What the sender knows to be wrong with the video: its camera or uplink, or its decoder or the frames' age.
 	VideoFault Reason `protobuf:"varint,4,opt,name=video_fault,json=videoFault,proto3" json:"videoFault,omitempty"`
 	// From the expert, with VIDEO_LATE: the greatest possible age of the newest frame.
@@ -150,11 +193,19 @@ type Heartbeat struct {
 	SpeakerStalled bool `protobuf:"varint,11,opt,name=speaker_stalled,json=speakerStalled,proto3" json:"speakerStalled,omitempty"`
 	// From the field peer: the local interface of its best route, for freeze reports.
 	Uplink string `protobuf:"bytes,15,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	// From the field peer: its pictures cannot be checked, so a hung camera may go unnoticed.
+	IsCaptureUnverified bool `protobuf:"varint,40,opt,name=is_capture_unverified,json=isCaptureUnverified,proto3" json:"isCaptureUnverified,omitempty"`
+	// From the field peer: why its camera's pictures are missing or late, if it knows. It is text for users.
+	CameraDetail string `protobuf:"bytes,41,opt,name=camera_detail,json=cameraDetail,proto3" json:"cameraDetail,omitempty"`
 	// What a node has passed on from another device of the receiver's user.
 	DeviceChoices *DeviceChoices `protobuf:"bytes,30,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
-	// The mute and pause that the registry lacks: those of the sender, or, with the
-	// receiver's role, those of the instance that the receiver has replaced.
+	// For earlier releases: the mute and pause that the instance which the receiver has replaced did not commit.
 	UncommittedChoices *DeviceChoices `protobuf:"bytes,29,opt,name=uncommitted_choices,json=uncommittedChoices,proto3" json:"uncommittedChoices,omitempty"`
+	// From an SFU: the thumbnail encoding must accompany the main one.
+	RequiresThumbnail bool `protobuf:"varint,81,opt,name=requires_thumbnail,json=requiresThumbnail,proto3" json:"requiresThumbnail,omitempty"`
+	// Absent in a call that has had only the field peer's camera, and if it does not fit. The video fields above describe that camera.
+	Tracks *TrackReport `protobuf:"bytes,90,opt,name=tracks,proto3" json:"tracks,omitempty"`
+	LegUse LegUse       `protobuf:"varint,140,opt,name=leg_use,json=legUse,proto3" json:"legUse,omitempty"`
 }
 
 func (x *Heartbeat) Reset() {
@@ -180,6 +231,13 @@ func (x *Heartbeat) GetFreshCapturedAtMs() uint64 {
 func (x *Heartbeat) GetVideoSustained() bool {
 	if x != nil {
 		return x.VideoSustained
+	}
+	return false
+}
+
+func (x *Heartbeat) GetShowsThumbnail() bool {
+	if x != nil {
+		return x.ShowsThumbnail
 	}
 	return false
 }
@@ -282,6 +340,20 @@ func (x *Heartbeat) GetUplink() string {
 	return ""
 }
 
+func (x *Heartbeat) GetIsCaptureUnverified() bool {
+	if x != nil {
+		return x.IsCaptureUnverified
+	}
+	return false
+}
+
+func (x *Heartbeat) GetCameraDetail() string {
+	if x != nil {
+		return x.CameraDetail
+	}
+	return ""
+}
+
 func (x *Heartbeat) GetDeviceChoices() *DeviceChoices {
 	if x != nil {
 		return x.DeviceChoices
@@ -296,12 +368,187 @@ func (x *Heartbeat) GetUncommittedChoices() *DeviceChoices {
 	return nil
 }
 
+func (x *Heartbeat) GetRequiresThumbnail() bool {
+	if x != nil {
+		return x.RequiresThumbnail
+	}
+	return false
+}
+
+func (x *Heartbeat) GetTracks() *TrackReport {
+	if x != nil {
+		return x.Tracks
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetLegUse() LegUse {
+	if x != nil {
+		return x.LegUse
+	}
+	return LegUse_LEG_USE_ACTIVE
+}
+
+// The video tracks beside the field peer's camera, for a peer with FeatureTracks. Each report replaces the previous one.
+type TrackReport struct {
+	unknownFields []byte
+	// The tracks that the sender of the report publishes, and those of the other peer whose description it has.
+	Published []*TrackState `protobuf:"bytes,1,rep,name=published,proto3" json:"published,omitempty"`
+	Received  []*TrackState `protobuf:"bytes,2,rep,name=received,proto3" json:"received,omitempty"`
+	// The index of the received track that is the main picture; 0 for the field peer's camera, or for none.
+	MainIndex uint32 `protobuf:"varint,3,opt,name=main_index,json=mainIndex,proto3" json:"mainIndex,omitempty"`
+	// From an SFU: one bit for the index of each further track that is the main picture of a viewer.
+	PriorityMask uint32 `protobuf:"varint,4,opt,name=priority_mask,json=priorityMask,proto3" json:"priorityMask,omitempty"`
+	// One published track that the other peer's report lacks.
+	Description *TrackDescription `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
+}
+
+func (x *TrackReport) Reset() {
+	*x = TrackReport{}
+}
+
+func (*TrackReport) ProtoMessage() {}
+
+func (x *TrackReport) GetPublished() []*TrackState {
+	if x != nil {
+		return x.Published
+	}
+	return nil
+}
+
+func (x *TrackReport) GetReceived() []*TrackState {
+	if x != nil {
+		return x.Received
+	}
+	return nil
+}
+
+func (x *TrackReport) GetMainIndex() uint32 {
+	if x != nil {
+		return x.MainIndex
+	}
+	return 0
+}
+
+func (x *TrackReport) GetPriorityMask() uint32 {
+	if x != nil {
+		return x.PriorityMask
+	}
+	return 0
+}
+
+func (x *TrackReport) GetDescription() *TrackDescription {
+	if x != nil {
+		return x.Description
+	}
+	return nil
+}
+
+type TrackState struct {
+	unknownFields []byte
+	// From 1 to MaxTrackIndex. A later track may reuse it, with a higher first_frame_number.
+	Index            uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	FirstFrameNumber uint32 `protobuf:"varint,2,opt,name=first_frame_number,json=firstFrameNumber,proto3" json:"firstFrameNumber,omitempty"`
+	// Only the fields about video, with the publisher as the field peer and the viewer as the expert.
+	// In a received track, its presence is the subscription.
+	Video *Heartbeat `protobuf:"bytes,3,opt,name=video,proto3" json:"video,omitempty"`
+	// In a received track: the subscriber has a decoder for thumbnails.
+	DecodesThumbnail bool `protobuf:"varint,4,opt,name=decodes_thumbnail,json=decodesThumbnail,proto3" json:"decodesThumbnail,omitempty"`
+}
+
+func (x *TrackState) Reset() {
+	*x = TrackState{}
+}
+
+func (*TrackState) ProtoMessage() {}
+
+func (x *TrackState) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TrackState) GetFirstFrameNumber() uint32 {
+	if x != nil {
+		return x.FirstFrameNumber
+	}
+	return 0
+}
+
+func (x *TrackState) GetVideo() *Heartbeat {
+	if x != nil {
+		return x.Video
+	}
+	return nil
+}
+
+func (x *TrackState) GetDecodesThumbnail() bool {
+	if x != nil {
+		return x.DecodesThumbnail
+	}
+	return false
+}
+
+type TrackDescription struct {
+	unknownFields []byte
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Identifies the track on every leg of a call, and after a restart of its publisher. It is not 0.
+	Id uint32 `protobuf:"fixed32,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Text for users, of at most MaxTrackLabelSize bytes.
+	Label    string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	IsScreen bool   `protobuf:"varint,4,opt,name=is_screen,json=isScreen,proto3" json:"isScreen,omitempty"`
+	// From an SFU: the participant who publishes the track.
+	Publisher string `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
+}
+
+func (x *TrackDescription) Reset() {
+	*x = TrackDescription{}
+}
+
+func (*TrackDescription) ProtoMessage() {}
+
+func (x *TrackDescription) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TrackDescription) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TrackDescription) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *TrackDescription) GetIsScreen() bool {
+	if x != nil {
+		return x.IsScreen
+	}
+	return false
+}
+
+func (x *TrackDescription) GetPublisher() string {
+	if x != nil {
+		return x.Publisher
+	}
+	return ""
+}
+
 // The mute, pause and leave of a user on a device, which the registry lacks.
 type DeviceChoices struct {
 	unknownFields []byte
 	Role          Role   `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
 	InstanceId    uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
-	// Each has only setting, value, chosen_at_ms, original_at_ms and original_store_hash.
+	// Each has only setting, value, chosen_at_ms and original_store_hash. One whose value is false is ignored.
 	Actions []*Action `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
 	// On the clock of chosen_at_ms. Each hop adds the time for which it has held the message.
 	SentAtMs int64 `protobuf:"varint,4,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
@@ -459,6 +706,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.FreshPath = m.FreshPath
 	r.FreshCapturedAtMs = m.FreshCapturedAtMs
 	r.VideoSustained = m.VideoSustained
+	r.ShowsThumbnail = m.ShowsThumbnail
 	r.VideoFault = m.VideoFault
 	r.FrameAgeMs = m.FrameAgeMs
 	r.FrameIntervalMs = m.FrameIntervalMs
@@ -468,6 +716,10 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.IsPictureAgeLate = m.IsPictureAgeLate
 	r.SpeakerStalled = m.SpeakerStalled
 	r.Uplink = m.Uplink
+	r.IsCaptureUnverified = m.IsCaptureUnverified
+	r.CameraDetail = m.CameraDetail
+	r.RequiresThumbnail = m.RequiresThumbnail
+	r.LegUse = m.LegUse
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
 	r.IntentPart = protobuf_go_lite.CloneVTValue(m.IntentPart)
 	r.IntentReceipt = protobuf_go_lite.CloneVTValue(m.IntentReceipt)
@@ -475,6 +727,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.UnreportedFreeze = protobuf_go_lite.CloneVTValue(m.UnreportedFreeze)
 	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
 	r.UncommittedChoices = protobuf_go_lite.CloneVTValue(m.UncommittedChoices)
+	r.Tracks = protobuf_go_lite.CloneVTValue(m.Tracks)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -482,6 +735,65 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 }
 
 func (m *Heartbeat) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TrackReport) CloneVT() *TrackReport {
+	if m == nil {
+		return (*TrackReport)(nil)
+	}
+	r := new(TrackReport)
+	r.MainIndex = m.MainIndex
+	r.PriorityMask = m.PriorityMask
+	r.Published = protobuf_go_lite.CloneVTSlice(m.Published)
+	r.Received = protobuf_go_lite.CloneVTSlice(m.Received)
+	r.Description = protobuf_go_lite.CloneVTValue(m.Description)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TrackReport) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TrackState) CloneVT() *TrackState {
+	if m == nil {
+		return (*TrackState)(nil)
+	}
+	r := new(TrackState)
+	r.Index = m.Index
+	r.FirstFrameNumber = m.FirstFrameNumber
+	r.DecodesThumbnail = m.DecodesThumbnail
+	r.Video = protobuf_go_lite.CloneVTValue(m.Video)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TrackState) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TrackDescription) CloneVT() *TrackDescription {
+	if m == nil {
+		return (*TrackDescription)(nil)
+	}
+	r := new(TrackDescription)
+	r.Index = m.Index
+	r.Id = m.Id
+	r.Label = m.Label
+	r.IsScreen = m.IsScreen
+	r.Publisher = m.Publisher
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TrackDescription) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -662,11 +974,119 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
 		return false
 	}
+	if this.IsCaptureUnverified != that.IsCaptureUnverified {
+		return false
+	}
+	if this.CameraDetail != that.CameraDetail {
+		return false
+	}
+	if this.ShowsThumbnail != that.ShowsThumbnail {
+		return false
+	}
+	if this.RequiresThumbnail != that.RequiresThumbnail {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Tracks, that.Tracks) {
+		return false
+	}
+	if this.LegUse != that.LegUse {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Heartbeat) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Heartbeat)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TrackReport) EqualVT(that *TrackReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Published, that.Published, func() *TrackState { return &TrackState{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Received, that.Received, func() *TrackState { return &TrackState{} }) {
+		return false
+	}
+	if this.MainIndex != that.MainIndex {
+		return false
+	}
+	if this.PriorityMask != that.PriorityMask {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Description, that.Description) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TrackReport) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*TrackReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TrackState) EqualVT(that *TrackState) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if this.FirstFrameNumber != that.FirstFrameNumber {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Video, that.Video) {
+		return false
+	}
+	if this.DecodesThumbnail != that.DecodesThumbnail {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TrackState) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*TrackState)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TrackDescription) EqualVT(that *TrackDescription) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.Label != that.Label {
+		return false
+	}
+	if this.IsScreen != that.IsScreen {
+		return false
+	}
+	if this.Publisher != that.Publisher {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TrackDescription) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*TrackDescription)
 	if !ok {
 		return false
 	}
@@ -903,6 +1323,53 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.LegUse != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LegUse))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Tracks != nil {
+		size, err := m.Tracks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.RequiresThumbnail {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RequiresThumbnail)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ShowsThumbnail {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ShowsThumbnail)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.CameraDetail) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.CameraDetail)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.IsCaptureUnverified {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsCaptureUnverified)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.DeviceChoices != nil {
 		size, err := m.DeviceChoices.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1039,6 +1506,196 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.FreshPath != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreshPath))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TrackReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TrackReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TrackReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Description != nil {
+		size, err := m.Description.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.PriorityMask != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PriorityMask))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.MainIndex != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MainIndex))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Received) > 0 {
+		for iNdEx := len(m.Received) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Received[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.Published) > 0 {
+		for iNdEx := len(m.Published) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Published[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TrackState) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TrackState) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TrackState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.DecodesThumbnail {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DecodesThumbnail)
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Video != nil {
+		size, err := m.Video.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.FirstFrameNumber != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FirstFrameNumber))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Index != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TrackDescription) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TrackDescription) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TrackDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Publisher) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Publisher)
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.IsScreen {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsScreen)
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Label) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Label)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Id != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Id))
+		i--
+		dAtA[i] = 0x15
+	}
+	if m.Index != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1284,6 +1941,71 @@ func (m *Heartbeat) SizeVT() (n int) {
 		l = m.DeviceChoices.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsCaptureUnverified)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.CameraDetail)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ShowsThumbnail)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.RequiresThumbnail)
+	if m.Tracks != nil {
+		l = m.Tracks.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LegUse)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TrackReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	for _, e := range m.Published {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	for _, e := range m.Received {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MainIndex)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PriorityMask)
+	if m.Description != nil {
+		l = m.Description.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TrackState) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FirstFrameNumber)
+	if m.Video != nil {
+		l = m.Video.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.DecodesThumbnail)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TrackDescription) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Id)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Label)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsScreen)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Publisher)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1752,6 +2474,350 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCaptureUnverified", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsCaptureUnverified = bool(v)
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameraDetail", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.CameraDetail = v
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShowsThumbnail", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ShowsThumbnail = bool(v)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresThumbnail", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RequiresThumbnail = bool(v)
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tracks", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Tracks == nil {
+				m.Tracks = &TrackReport{}
+			}
+			if err := m.Tracks.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegUse", wireType)
+			}
+			m.LegUse = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.LegUse = LegUse(_v)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TrackReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TrackReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TrackReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Published", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Published = append(m.Published, &TrackState{})
+			if err := m.Published[len(m.Published)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Received", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Received = append(m.Received, &TrackState{})
+			if err := m.Received[len(m.Received)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MainIndex", wireType)
+			}
+			m.MainIndex = 0
+			m.MainIndex, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PriorityMask", wireType)
+			}
+			m.PriorityMask = 0
+			m.PriorityMask, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Description", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Description == nil {
+				m.Description = &TrackDescription{}
+			}
+			if err := m.Description.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TrackState) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TrackState: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TrackState: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			m.Index, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstFrameNumber", wireType)
+			}
+			m.FirstFrameNumber = 0
+			m.FirstFrameNumber, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Video", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Video == nil {
+				m.Video = &Heartbeat{}
+			}
+			if err := m.Video.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecodesThumbnail", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DecodesThumbnail = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TrackDescription) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TrackDescription: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TrackDescription: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			m.Index, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Id = uint32(_v32)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Label", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Label = v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsScreen", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsScreen = bool(v)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Publisher", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Publisher = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -34,6 +34,23 @@ func (i *Intent) IsNewerThan(other *Intent) bool {
 	return i.GetSequence() > other.GetSequence()
 }
 
+// GetOrigin returns why setting, which is MUTE or PAUSE_VIDEO, is set in i, which may be nil, as a user is told.
+// It is USER if the setting is not set, and never UNPROVEN_AFTER_STOP.
+func (i *Intent) GetOrigin(setting Setting) ChoiceOrigin {
+	isSet, origin := i.GetMuted(), i.GetMuteOrigin()
+	if setting == Setting_PAUSE_VIDEO {
+		isSet, origin = i.GetVideoPaused(), i.GetPauseOrigin()
+	}
+	switch {
+	case !isSet || i.OriginGeneration != i.Generation:
+		return ChoiceOrigin_USER
+	case origin == ChoiceOrigin_UNPROVEN_AFTER_STOP:
+		return ChoiceOrigin_UNPROVEN
+	default:
+		return origin
+	}
+}
+
 // UnconfirmedFailureSuffix ends the failure of a transfer whose receiver may have published the file.
 const UnconfirmedFailureSuffix = "; the file is either complete or absent"
 

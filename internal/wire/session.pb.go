@@ -253,45 +253,60 @@ const (
 	Reason_RELAY_UNAVAILABLE Reason = 46
 	// One user's speaker does not play the audio that arrives.
 	Reason_SPEAKER_STALLED Reason = 34
+	// A peer's socket was closed without a farewell: its program was killed, or its network closed the connection.
+	Reason_CONNECTION_CLOSED Reason = 60
+	// In a group call, at a viewer: the technician's video does not reach the SFU.
+	Reason_PUBLISHER_STALLED Reason = 80
+	// In a group call, at the technician: the video reaches the SFU, but no viewer has a fresh picture.
+	Reason_VIEWERS_STALLED Reason = 81
+	// The call is over for this device, whose files are still being stored.
+	Reason_UPLOADS_PENDING Reason = 130
+	// In the server's view of a leg: another leg of the device carries its call.
+	Reason_LEG_IDLE Reason = 140
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0:  "NO_REASON",
-		1:  "JOINING",
-		2:  "VIDEO_STALLED",
-		3:  "FILE_STALLED",
-		4:  "HEARTBEAT_STALLED",
-		5:  "DECODER_STALLED",
-		6:  "CAPTURE_STALLED",
-		7:  "PATH_SWITCH",
-		8:  "PEER_ABSENT",
-		9:  "ADMISSION_QUEUED",
-		10: "REGISTRY_UNAVAILABLE",
-		11: "STORAGE_BACKPRESSURE",
-		12: "USER_PAUSED",
-		13: "USER_LEFT",
-		14: "REPLACED",
-		15: "OPERATOR_ENDED",
-		16: "EXPIRED",
-		17: "UNAUTHORIZED",
-		18: "LEASE_EXPIRED",
-		19: "FRESH_EVIDENCE",
-		20: "CLOSED",
-		21: "VIDEO_LATE",
-		22: "CAPTURE_FROZEN",
-		23: "AUDIO_STALLED",
-		24: "LOW_BANDWIDTH",
-		25: "VIDEO_DISABLED",
-		26: "SIGNALING_UNREACHABLE",
-		27: "REGISTRY_ROLLED_BACK",
-		28: "METERED_UPLINK",
-		31: "PLAYER_STALLED",
-		29: "AUDIO_LATE",
-		30: "AUDIO_DROPPED",
-		46: "RELAY_UNAVAILABLE",
-		34: "SPEAKER_STALLED",
+		0:   "NO_REASON",
+		1:   "JOINING",
+		2:   "VIDEO_STALLED",
+		3:   "FILE_STALLED",
+		4:   "HEARTBEAT_STALLED",
+		5:   "DECODER_STALLED",
+		6:   "CAPTURE_STALLED",
+		7:   "PATH_SWITCH",
+		8:   "PEER_ABSENT",
+		9:   "ADMISSION_QUEUED",
+		10:  "REGISTRY_UNAVAILABLE",
+		11:  "STORAGE_BACKPRESSURE",
+		12:  "USER_PAUSED",
+		13:  "USER_LEFT",
+		14:  "REPLACED",
+		15:  "OPERATOR_ENDED",
+		16:  "EXPIRED",
+		17:  "UNAUTHORIZED",
+		18:  "LEASE_EXPIRED",
+		19:  "FRESH_EVIDENCE",
+		20:  "CLOSED",
+		21:  "VIDEO_LATE",
+		22:  "CAPTURE_FROZEN",
+		23:  "AUDIO_STALLED",
+		24:  "LOW_BANDWIDTH",
+		25:  "VIDEO_DISABLED",
+		26:  "SIGNALING_UNREACHABLE",
+		27:  "REGISTRY_ROLLED_BACK",
+		28:  "METERED_UPLINK",
+		31:  "PLAYER_STALLED",
+		29:  "AUDIO_LATE",
+		30:  "AUDIO_DROPPED",
+		46:  "RELAY_UNAVAILABLE",
+		34:  "SPEAKER_STALLED",
+		60:  "CONNECTION_CLOSED",
+		80:  "PUBLISHER_STALLED",
+		81:  "VIEWERS_STALLED",
+		130: "UPLOADS_PENDING",
+		140: "LEG_IDLE",
 	}
 	Reason_value = map[string]int32{
 		"NO_REASON":             0,
@@ -328,6 +343,11 @@ var (
 		"AUDIO_DROPPED":         30,
 		"RELAY_UNAVAILABLE":     46,
 		"SPEAKER_STALLED":       34,
+		"CONNECTION_CLOSED":     60,
+		"PUBLISHER_STALLED":     80,
+		"VIEWERS_STALLED":       81,
+		"UPLOADS_PENDING":       130,
+		"LEG_IDLE":              140,
 	}
 )
 
@@ -439,6 +459,50 @@ func (x PathKind) String() string {
 	return strconv.Itoa(int(x))
 }
 
+// Why a user is muted or paused.
+type ChoiceOrigin int32
+
+const (
+	// The user or the application has chosen it.
+	ChoiceOrigin_USER ChoiceOrigin = 0
+	// The instance could not prove the user's latest choice.
+	ChoiceOrigin_UNPROVEN ChoiceOrigin = 1
+	// Another device of the user, which was not registered, has asked for it.
+	ChoiceOrigin_OTHER_DEVICE ChoiceOrigin = 2
+	// UNPROVEN, and a stop may be the latest choice. It holds also for an unattended peer.
+	ChoiceOrigin_UNPROVEN_AFTER_STOP ChoiceOrigin = 3
+)
+
+// Enum value maps for ChoiceOrigin.
+var (
+	ChoiceOrigin_name = map[int32]string{
+		0: "USER",
+		1: "UNPROVEN",
+		2: "OTHER_DEVICE",
+		3: "UNPROVEN_AFTER_STOP",
+	}
+	ChoiceOrigin_value = map[string]int32{
+		"USER":                0,
+		"UNPROVEN":            1,
+		"OTHER_DEVICE":        2,
+		"UNPROVEN_AFTER_STOP": 3,
+	}
+)
+
+func (x ChoiceOrigin) Enum() *ChoiceOrigin {
+	p := new(ChoiceOrigin)
+	*p = x
+	return p
+}
+
+func (x ChoiceOrigin) String() string {
+	name, valid := ChoiceOrigin_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 type TransferState int32
 
 const (
@@ -504,6 +568,8 @@ const (
 	FreezeSource_DIRECT_ROUTE_LOST FreezeSource = 7
 	// Packets arrived, but too few for pictures.
 	FreezeSource_POOR_LINK FreezeSource = 8
+	// Another user or device took over the expert's role.
+	FreezeSource_EXPERT_HANDOVER FreezeSource = 9
 )
 
 // Enum value maps for FreezeSource.
@@ -518,6 +584,7 @@ var (
 		6: "RELAY_LOST",
 		7: "DIRECT_ROUTE_LOST",
 		8: "POOR_LINK",
+		9: "EXPERT_HANDOVER",
 	}
 	FreezeSource_value = map[string]int32{
 		"NO_FREEZE_SOURCE":  0,
@@ -529,6 +596,7 @@ var (
 		"RELAY_LOST":        6,
 		"DIRECT_ROUTE_LOST": 7,
 		"POOR_LINK":         8,
+		"EXPERT_HANDOVER":   9,
 	}
 )
 
@@ -559,9 +627,10 @@ const (
 	FreezeEnd_FIELD_RESTARTED FreezeEnd = 4
 	FreezeEnd_EXPERT_RETURNED FreezeEnd = 5
 	FreezeEnd_DEVICE_RESUMED  FreezeEnd = 6
-	// The last two leave the freeze unfinished.
-	FreezeEnd_CALL_ENDED  FreezeEnd = 7
-	FreezeEnd_EXPERT_LEFT FreezeEnd = 8
+	// These two leave the freeze unfinished.
+	FreezeEnd_CALL_ENDED         FreezeEnd = 7
+	FreezeEnd_EXPERT_LEFT        FreezeEnd = 8
+	FreezeEnd_HANDOVER_COMPLETED FreezeEnd = 9
 )
 
 // Enum value maps for FreezeEnd.
@@ -576,6 +645,7 @@ var (
 		6: "DEVICE_RESUMED",
 		7: "CALL_ENDED",
 		8: "EXPERT_LEFT",
+		9: "HANDOVER_COMPLETED",
 	}
 	FreezeEnd_value = map[string]int32{
 		"NO_FREEZE_END":       0,
@@ -587,6 +657,7 @@ var (
 		"DEVICE_RESUMED":      6,
 		"CALL_ENDED":          7,
 		"EXPERT_LEFT":         8,
+		"HANDOVER_COMPLETED":  9,
 	}
 )
 
@@ -617,6 +688,8 @@ type Path struct {
 	// A start_rate of 0 selects the estimator's default; a max_rate of 0 is unlimited.
 	StartRate uint64 `protobuf:"varint,5,opt,name=start_rate,json=startRate,proto3" json:"startRate,omitempty"`
 	MaxRate   uint64 `protobuf:"varint,6,opt,name=max_rate,json=maxRate,proto3" json:"maxRate,omitempty"`
+	// True if the relay is distant only so that it outlives the field peer's region. Being in use gives it no advantage.
+	IsDetour bool `protobuf:"varint,7,opt,name=is_detour,json=isDetour,proto3" json:"isDetour,omitempty"`
 }
 
 func (x *Path) Reset() {
@@ -665,6 +738,13 @@ func (x *Path) GetMaxRate() uint64 {
 		return x.MaxRate
 	}
 	return 0
+}
+
+func (x *Path) GetIsDetour() bool {
+	if x != nil {
+		return x.IsDetour
+	}
+	return false
 }
 
 // What a peer needs to open a path. It reaches peers through signaling only.
@@ -756,6 +836,10 @@ type Grant struct {
 	// The instances that the newest rejoin admitted. Any other instance sends nothing on paths.
 	FieldGeneration  uint64 `protobuf:"varint,11,opt,name=field_generation,json=fieldGeneration,proto3" json:"fieldGeneration,omitempty"`
 	ExpertGeneration uint64 `protobuf:"varint,12,opt,name=expert_generation,json=expertGeneration,proto3" json:"expertGeneration,omitempty"`
+	// True if relays run in several regions. Every call then keeps two relay paths, which the leader places in two regions.
+	KeepsTwoRelays bool `protobuf:"varint,13,opt,name=keeps_two_relays,json=keepsTwoRelays,proto3" json:"keepsTwoRelays,omitempty"`
+	// True if the cluster has so many relays that a call that stays relayed keeps paths on three.
+	KeepsThirdRelay bool `protobuf:"varint,30,opt,name=keeps_third_relay,json=keepsThirdRelay,proto3" json:"keepsThirdRelay,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -848,6 +932,20 @@ func (x *Grant) GetExpertGeneration() uint64 {
 	return 0
 }
 
+func (x *Grant) GetKeepsTwoRelays() bool {
+	if x != nil {
+		return x.KeepsTwoRelays
+	}
+	return false
+}
+
+func (x *Grant) GetKeepsThirdRelay() bool {
+	if x != nil {
+		return x.KeepsThirdRelay
+	}
+	return false
+}
+
 // One user's explicit choices, ordered by (generation, sequence).
 type Intent struct {
 	unknownFields      []byte
@@ -860,10 +958,16 @@ type Intent struct {
 	CancelledTransfers []uint64 `protobuf:"fixed64,7,rep,packed,name=cancelled_transfers,json=cancelledTransfers,proto3" json:"cancelledTransfers,omitempty"`
 	// The instance has no camera or display.
 	VideoDisabled bool `protobuf:"varint,8,opt,name=video_disabled,json=videoDisabled,proto3" json:"videoDisabled,omitempty"`
-	// The cluster's Unix time that no choice in this intent is later than, or 0 if it is unknown.
-	SubmittedAtMs int64 `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs,proto3" json:"submittedAtMs,omitempty"`
-	// A hash of the ID of the store whose instance sent it, or 0.
-	StoreHash uint64 `protobuf:"fixed64,10,opt,name=store_hash,json=storeHash,proto3" json:"storeHash,omitempty"`
+	// Only earlier releases set these two, to order the choices of different devices.
+	SubmittedAtMs int64  `protobuf:"varint,9,opt,name=submitted_at_ms,json=submittedAtMs,proto3" json:"submittedAtMs,omitempty"`
+	StoreHash     uint64 `protobuf:"fixed64,10,opt,name=store_hash,json=storeHash,proto3" json:"storeHash,omitempty"`
+	// With video_disabled, an UNPROVEN pause leaves video_paused false, and binds the next instance that has video.
+	MuteOrigin  ChoiceOrigin `protobuf:"varint,11,opt,name=mute_origin,json=muteOrigin,proto3" json:"muteOrigin,omitempty"`
+	PauseOrigin ChoiceOrigin `protobuf:"varint,12,opt,name=pause_origin,json=pauseOrigin,proto3" json:"pauseOrigin,omitempty"`
+	// The origins hold only if this equals generation, because an earlier release copies them into its own intents.
+	OriginGeneration uint64 `protobuf:"varint,13,opt,name=origin_generation,json=originGeneration,proto3" json:"originGeneration,omitempty"`
+	// Only on a leg of an SFU: the user has left the call. The device sends only its files, and then sets left.
+	FinishesUploads bool `protobuf:"varint,130,opt,name=finishes_uploads,json=finishesUploads,proto3" json:"finishesUploads,omitempty"`
 }
 
 func (x *Intent) Reset() {
@@ -942,6 +1046,34 @@ func (x *Intent) GetStoreHash() uint64 {
 	return 0
 }
 
+func (x *Intent) GetMuteOrigin() ChoiceOrigin {
+	if x != nil {
+		return x.MuteOrigin
+	}
+	return ChoiceOrigin_USER
+}
+
+func (x *Intent) GetPauseOrigin() ChoiceOrigin {
+	if x != nil {
+		return x.PauseOrigin
+	}
+	return ChoiceOrigin_USER
+}
+
+func (x *Intent) GetOriginGeneration() uint64 {
+	if x != nil {
+		return x.OriginGeneration
+	}
+	return 0
+}
+
+func (x *Intent) GetFinishesUploads() bool {
+	if x != nil {
+		return x.FinishesUploads
+	}
+	return false
+}
+
 // One run of a peer's program.
 type Instance struct {
 	unknownFields []byte
@@ -952,6 +1084,13 @@ type Instance struct {
 	StartCount uint64 `protobuf:"varint,3,opt,name=start_count,json=startCount,proto3" json:"startCount,omitempty"`
 	// A browser cannot bind a socket to an interface, so it gets a TunnelKey.
 	IsBrowser bool `protobuf:"varint,4,opt,name=is_browser,json=isBrowser,proto3" json:"isBrowser,omitempty"`
+	// The instance cannot read its store, so the role's transfers wait. store_id is then empty, which a node before format
+	// 5 refuses. Once the instance can read the store, it sends another hello with the same id and the store's identity.
+	IsStoreUnknown bool `protobuf:"varint,10,opt,name=is_store_unknown,json=isStoreUnknown,proto3" json:"isStoreUnknown,omitempty"`
+	// The instance follows Update.legs.
+	SwitchesLegs bool `protobuf:"varint,11,opt,name=switches_legs,json=switchesLegs,proto3" json:"switchesLegs,omitempty"`
+	// Random bytes, from an instance that uses tickets. Those of both instances seal their signals at a relay.
+	RendezvousSecret []byte `protobuf:"bytes,15,opt,name=rendezvous_secret,json=rendezvousSecret,proto3" json:"rendezvousSecret,omitempty"`
 }
 
 func (x *Instance) Reset() {
@@ -988,6 +1127,27 @@ func (x *Instance) GetIsBrowser() bool {
 	return false
 }
 
+func (x *Instance) GetIsStoreUnknown() bool {
+	if x != nil {
+		return x.IsStoreUnknown
+	}
+	return false
+}
+
+func (x *Instance) GetSwitchesLegs() bool {
+	if x != nil {
+		return x.SwitchesLegs
+	}
+	return false
+}
+
+func (x *Instance) GetRendezvousSecret() []byte {
+	if x != nil {
+		return x.RendezvousSecret
+	}
+	return nil
+}
+
 type Peer struct {
 	unknownFields []byte
 	Role          Role      `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
@@ -995,6 +1155,9 @@ type Peer struct {
 	// Starts at 1 and rises with each new instance of the role.
 	Generation uint64  `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Intent     *Intent `protobuf:"bytes,4,opt,name=intent,proto3" json:"intent,omitempty"`
+	// The newest generation whose choices may be missing from this instance's store, or 0 if there is none.
+	// Before registry format 5 it is absent, and counts as the previous generation.
+	RequiredGeneration *uint64 `protobuf:"varint,5,opt,name=required_generation,json=requiredGeneration,proto3,oneof" json:"requiredGeneration,omitempty"`
 }
 
 func (x *Peer) Reset() {
@@ -1029,6 +1192,13 @@ func (x *Peer) GetIntent() *Intent {
 		return x.Intent
 	}
 	return nil
+}
+
+func (x *Peer) GetRequiredGeneration() uint64 {
+	if x != nil && x.RequiredGeneration != nil {
+		return *x.RequiredGeneration
+	}
+	return 0
 }
 
 // Chunk indexes from start, inclusive, to end, exclusive.
@@ -1250,8 +1420,14 @@ type Update struct {
 	CreatedAtMs int64 `protobuf:"varint,15,opt,name=created_at_ms,json=createdAtMs,proto3" json:"createdAtMs,omitempty"`
 	// With REGISTRY_ROLLED_BACK: the transfers without a record that their senders have reported as cancelled.
 	LostCancellations []uint64 `protobuf:"fixed64,40,rep,packed,name=lost_cancellations,json=lostCancellations,proto3" json:"lostCancellations,omitempty"`
+	// With REGISTRY_ROLLED_BACK: the transfers that their senders have listed in ConfirmTransfers.approved.
+	ApprovedTransfers []uint64 `protobuf:"fixed64,70,rep,packed,name=approved_transfers,json=approvedTransfers,proto3" json:"approvedTransfers,omitempty"`
 	// Accompanies created_at_ms. A token issued before this Unix time, in seconds, belongs to an earlier session with the ID.
 	MinTokenIssuedAt int64 `protobuf:"varint,31,opt,name=min_token_issued_at,json=minTokenIssuedAt,proto3" json:"minTokenIssuedAt,omitempty"`
+	// Only on a leg of an SFU: why the call is over for the device, if the session has outlasted that for its files.
+	DepartureReason Reason `protobuf:"varint,130,opt,name=departure_reason,json=departureReason,proto3" json:"departureReason,omitempty"`
+	// Only in a participant's primary leg: the session with the SFU that their token names.
+	Legs *CallLegs `protobuf:"bytes,140,opt,name=legs,proto3" json:"legs,omitempty"`
 }
 
 func (x *Update) Reset() {
@@ -1323,11 +1499,95 @@ func (x *Update) GetLostCancellations() []uint64 {
 	return nil
 }
 
+func (x *Update) GetApprovedTransfers() []uint64 {
+	if x != nil {
+		return x.ApprovedTransfers
+	}
+	return nil
+}
+
 func (x *Update) GetMinTokenIssuedAt() int64 {
 	if x != nil {
 		return x.MinTokenIssuedAt
 	}
 	return 0
+}
+
+func (x *Update) GetDepartureReason() Reason {
+	if x != nil {
+		return x.DepartureReason
+	}
+	return Reason_NO_REASON
+}
+
+func (x *Update) GetLegs() *CallLegs {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+// The secondary legs of one participant. A session ID is "" if there is no such leg.
+type CallLegs struct {
+	unknownFields []byte
+	// The session version at which the other fields last changed.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// With the call's standby SFU.
+	StandbySessionId string `protobuf:"bytes,2,opt,name=standby_session_id,json=standbySessionId,proto3" json:"standbySessionId,omitempty"`
+	// With the participant peer_id, whose speech has the speaker number peer_speaker.
+	DirectSessionId string `protobuf:"bytes,3,opt,name=direct_session_id,json=directSessionId,proto3" json:"directSessionId,omitempty"`
+	PeerId          string `protobuf:"bytes,4,opt,name=peer_id,json=peerId,proto3" json:"peerId,omitempty"`
+	PeerSpeaker     uint32 `protobuf:"varint,5,opt,name=peer_speaker,json=peerSpeaker,proto3" json:"peerSpeaker,omitempty"`
+	// Nobody else is present, so the direct leg must carry the call.
+	PrefersDirect bool `protobuf:"varint,6,opt,name=prefers_direct,json=prefersDirect,proto3" json:"prefersDirect,omitempty"`
+}
+
+func (x *CallLegs) Reset() {
+	*x = CallLegs{}
+}
+
+func (*CallLegs) ProtoMessage() {}
+
+func (x *CallLegs) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CallLegs) GetStandbySessionId() string {
+	if x != nil {
+		return x.StandbySessionId
+	}
+	return ""
+}
+
+func (x *CallLegs) GetDirectSessionId() string {
+	if x != nil {
+		return x.DirectSessionId
+	}
+	return ""
+}
+
+func (x *CallLegs) GetPeerId() string {
+	if x != nil {
+		return x.PeerId
+	}
+	return ""
+}
+
+func (x *CallLegs) GetPeerSpeaker() uint32 {
+	if x != nil {
+		return x.PeerSpeaker
+	}
+	return 0
+}
+
+func (x *CallLegs) GetPrefersDirect() bool {
+	if x != nil {
+		return x.PrefersDirect
+	}
+	return false
 }
 
 // A gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
@@ -1363,6 +1623,9 @@ type Freeze struct {
 	StartErrorMs *uint32 `protobuf:"varint,15,opt,name=start_error_ms,json=startErrorMs,proto3,oneof" json:"startErrorMs,omitempty"`
 	// Only in a record or an estimate: the wall clock's lead over the shared clock, by which started_at_ms is dated.
 	ClockOffsetMs int64 `protobuf:"zigzag64,16,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clockOffsetMs,omitempty"`
+	// From format 5, in a record: its number in the session, from 1, and the number of times that it has changed.
+	Id       uint64 `protobuf:"varint,17,opt,name=id,proto3" json:"id,omitempty"`
+	Revision uint32 `protobuf:"varint,18,opt,name=revision,proto3" json:"revision,omitempty"`
 }
 
 func (x *Freeze) Reset() {
@@ -1483,6 +1746,20 @@ func (x *Freeze) GetClockOffsetMs() int64 {
 	return 0
 }
 
+func (x *Freeze) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Freeze) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // The route that carried a session. Unknown parts are empty.
 type FreezeRoute struct {
 	unknownFields []byte
@@ -1538,6 +1815,7 @@ func (m *Path) CloneVT() *Path {
 	r.Retired = m.Retired
 	r.StartRate = m.StartRate
 	r.MaxRate = m.MaxRate
+	r.IsDetour = m.IsDetour
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1586,6 +1864,8 @@ func (m *Grant) CloneVT() *Grant {
 	r.PreferredPath = m.PreferredPath
 	r.FieldGeneration = m.FieldGeneration
 	r.ExpertGeneration = m.ExpertGeneration
+	r.KeepsTwoRelays = m.KeepsTwoRelays
+	r.KeepsThirdRelay = m.KeepsThirdRelay
 	r.Paths = protobuf_go_lite.CloneVTSlice(m.Paths)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1610,6 +1890,10 @@ func (m *Intent) CloneVT() *Intent {
 	r.VideoDisabled = m.VideoDisabled
 	r.SubmittedAtMs = m.SubmittedAtMs
 	r.StoreHash = m.StoreHash
+	r.MuteOrigin = m.MuteOrigin
+	r.PauseOrigin = m.PauseOrigin
+	r.OriginGeneration = m.OriginGeneration
+	r.FinishesUploads = m.FinishesUploads
 	r.PausedTransfers = protobuf_go_lite.CloneSlice(m.PausedTransfers)
 	r.CancelledTransfers = protobuf_go_lite.CloneSlice(m.CancelledTransfers)
 	if len(m.unknownFields) > 0 {
@@ -1631,6 +1915,9 @@ func (m *Instance) CloneVT() *Instance {
 	r.StoreId = m.StoreId
 	r.StartCount = m.StartCount
 	r.IsBrowser = m.IsBrowser
+	r.IsStoreUnknown = m.IsStoreUnknown
+	r.SwitchesLegs = m.SwitchesLegs
+	r.RendezvousSecret = protobuf_go_lite.CloneBytes(m.RendezvousSecret)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1650,6 +1937,7 @@ func (m *Peer) CloneVT() *Peer {
 	r.Generation = m.Generation
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
+	r.RequiredGeneration = protobuf_go_lite.ClonePtr(m.RequiredGeneration)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1735,11 +2023,14 @@ func (m *Update) CloneVT() *Update {
 	r.EndReason = m.EndReason
 	r.CreatedAtMs = m.CreatedAtMs
 	r.MinTokenIssuedAt = m.MinTokenIssuedAt
+	r.DepartureReason = m.DepartureReason
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.PathConfigs = protobuf_go_lite.CloneVTSlice(m.PathConfigs)
 	r.Peers = protobuf_go_lite.CloneVTSlice(m.Peers)
 	r.Transfers = protobuf_go_lite.CloneVTSlice(m.Transfers)
 	r.LostCancellations = protobuf_go_lite.CloneSlice(m.LostCancellations)
+	r.ApprovedTransfers = protobuf_go_lite.CloneSlice(m.ApprovedTransfers)
+	r.Legs = protobuf_go_lite.CloneVTValue(m.Legs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1747,6 +2038,27 @@ func (m *Update) CloneVT() *Update {
 }
 
 func (m *Update) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *CallLegs) CloneVT() *CallLegs {
+	if m == nil {
+		return (*CallLegs)(nil)
+	}
+	r := new(CallLegs)
+	r.Version = m.Version
+	r.StandbySessionId = m.StandbySessionId
+	r.DirectSessionId = m.DirectSessionId
+	r.PeerId = m.PeerId
+	r.PeerSpeaker = m.PeerSpeaker
+	r.PrefersDirect = m.PrefersDirect
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *CallLegs) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1767,6 +2079,8 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.IsStartUnknown = m.IsStartUnknown
 	r.IsApproximate = m.IsApproximate
 	r.ClockOffsetMs = m.ClockOffsetMs
+	r.Id = m.Id
+	r.Revision = m.Revision
 	r.RouteBefore = protobuf_go_lite.CloneVTValue(m.RouteBefore)
 	r.RouteAfter = protobuf_go_lite.CloneVTValue(m.RouteAfter)
 	r.AbsenceMs = protobuf_go_lite.ClonePtr(m.AbsenceMs)
@@ -1822,6 +2136,9 @@ func (this *Path) EqualVT(that *Path) bool {
 		return false
 	}
 	if this.MaxRate != that.MaxRate {
+		return false
+	}
+	if this.IsDetour != that.IsDetour {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1913,6 +2230,12 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	if this.ExpertGeneration != that.ExpertGeneration {
 		return false
 	}
+	if this.KeepsTwoRelays != that.KeepsTwoRelays {
+		return false
+	}
+	if this.KeepsThirdRelay != that.KeepsThirdRelay {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1959,6 +2282,18 @@ func (this *Intent) EqualVT(that *Intent) bool {
 	if this.StoreHash != that.StoreHash {
 		return false
 	}
+	if this.MuteOrigin != that.MuteOrigin {
+		return false
+	}
+	if this.PauseOrigin != that.PauseOrigin {
+		return false
+	}
+	if this.OriginGeneration != that.OriginGeneration {
+		return false
+	}
+	if this.FinishesUploads != that.FinishesUploads {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1987,6 +2322,15 @@ func (this *Instance) EqualVT(that *Instance) bool {
 	if this.IsBrowser != that.IsBrowser {
 		return false
 	}
+	if this.IsStoreUnknown != that.IsStoreUnknown {
+		return false
+	}
+	if this.SwitchesLegs != that.SwitchesLegs {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.RendezvousSecret, that.RendezvousSecret) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2013,6 +2357,9 @@ func (this *Peer) EqualVT(that *Peer) bool {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.Intent, that.Intent) {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.RequiredGeneration, that.RequiredGeneration) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2169,11 +2516,54 @@ func (this *Update) EqualVT(that *Update) bool {
 	if !protobuf_go_lite.EqualSlice(this.LostCancellations, that.LostCancellations) {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.ApprovedTransfers, that.ApprovedTransfers) {
+		return false
+	}
+	if this.DepartureReason != that.DepartureReason {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Legs, that.Legs) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Update) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Update)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CallLegs) EqualVT(that *CallLegs) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.StandbySessionId != that.StandbySessionId {
+		return false
+	}
+	if this.DirectSessionId != that.DirectSessionId {
+		return false
+	}
+	if this.PeerId != that.PeerId {
+		return false
+	}
+	if this.PeerSpeaker != that.PeerSpeaker {
+		return false
+	}
+	if this.PrefersDirect != that.PrefersDirect {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CallLegs) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*CallLegs)
 	if !ok {
 		return false
 	}
@@ -2231,6 +2621,12 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if this.ClockOffsetMs != that.ClockOffsetMs {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.Revision != that.Revision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2299,6 +2695,11 @@ func (m *Path) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsDetour {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsDetour)
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MaxRate != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxRate))
@@ -2431,6 +2832,18 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.KeepsThirdRelay {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.KeepsThirdRelay)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.KeepsTwoRelays {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.KeepsTwoRelays)
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.ExpertGeneration != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ExpertGeneration))
 		i--
@@ -2530,6 +2943,28 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.FinishesUploads {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.FinishesUploads)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.OriginGeneration != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OriginGeneration))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.PauseOrigin != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PauseOrigin))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.MuteOrigin != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MuteOrigin))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.StoreHash != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.StoreHash))
 		i--
@@ -2618,6 +3053,21 @@ func (m *Instance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.RendezvousSecret) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.RendezvousSecret)
+		i--
+		dAtA[i] = 0x7a
+	}
+	if m.SwitchesLegs {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SwitchesLegs)
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.IsStoreUnknown {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsStoreUnknown)
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsBrowser {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsBrowser)
 		i--
@@ -2669,6 +3119,11 @@ func (m *Peer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.RequiredGeneration != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.RequiredGeneration))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Intent != nil {
 		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
@@ -2940,6 +3395,35 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Legs != nil {
+		size, err := m.Legs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.DepartureReason != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DepartureReason))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.ApprovedTransfers) > 0 {
+		for iNdEx := len(m.ApprovedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.ApprovedTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.ApprovedTransfers)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.LostCancellations) > 0 {
 		for iNdEx := len(m.LostCancellations) - 1; iNdEx >= 0; iNdEx-- {
 			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.LostCancellations[iNdEx]))
@@ -3026,6 +3510,68 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *CallLegs) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CallLegs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CallLegs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.PrefersDirect {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.PrefersDirect)
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.PeerSpeaker != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PeerSpeaker))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.PeerId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.PeerId)
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.DirectSessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.DirectSessionId)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.StandbySessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.StandbySessionId)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Version != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Freeze) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3054,6 +3600,20 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Revision != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Revision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Id != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ClockOffsetMs != 0 {
 		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.ClockOffsetMs)
@@ -3214,6 +3774,7 @@ func (m *Path) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Retired)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartRate)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxRate)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsDetour)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3256,6 +3817,8 @@ func (m *Grant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PreferredPath)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FieldGeneration)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ExpertGeneration)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.KeepsTwoRelays)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.KeepsThirdRelay)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3276,6 +3839,10 @@ func (m *Intent) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.VideoDisabled)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SubmittedAtMs)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.StoreHash)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MuteOrigin)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PauseOrigin)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OriginGeneration)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.FinishesUploads)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3290,6 +3857,9 @@ func (m *Instance) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.StoreId)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartCount)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsBrowser)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsStoreUnknown)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.SwitchesLegs)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.RendezvousSecret)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3310,6 +3880,7 @@ func (m *Peer) SizeVT() (n int) {
 		l = m.Intent.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintPtr(1, m.RequiredGeneration)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3398,6 +3969,28 @@ func (m *Update) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CreatedAtMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MinTokenIssuedAt)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.LostCancellations)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.ApprovedTransfers)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.DepartureReason)
+	if m.Legs != nil {
+		l = m.Legs.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CallLegs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.StandbySessionId)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.DirectSessionId)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.PeerId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PeerSpeaker)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.PrefersDirect)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3430,6 +4023,8 @@ func (m *Freeze) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPtr(1, m.AbsenceMs)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.StartErrorMs)
 	n += protobuf_go_lite.SizeZigzagNonZero(2, m.ClockOffsetMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.Id)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.Revision)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3526,6 +4121,16 @@ func (m *Path) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDetour", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsDetour = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -3800,6 +4405,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsTwoRelays", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.KeepsTwoRelays = bool(v)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsThirdRelay", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.KeepsThirdRelay = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -3988,6 +4613,47 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.StoreHash = uint64(_v64)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MuteOrigin", wireType)
+			}
+			m.MuteOrigin = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.MuteOrigin = ChoiceOrigin(_v)
+			if err != nil {
+				return err
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseOrigin", wireType)
+			}
+			m.PauseOrigin = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.PauseOrigin = ChoiceOrigin(_v)
+			if err != nil {
+				return err
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginGeneration", wireType)
+			}
+			m.OriginGeneration = 0
+			m.OriginGeneration, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishesUploads", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FinishesUploads = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4070,6 +4736,34 @@ func (m *Instance) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsBrowser = bool(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreUnknown", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsStoreUnknown = bool(v)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchesLegs", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SwitchesLegs = bool(v)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RendezvousSecret", wireType)
+			}
+			m.RendezvousSecret, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.RendezvousSecret, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4162,6 +4856,16 @@ func (m *Peer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredGeneration", wireType)
+			}
+			var v uint64
+			v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RequiredGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4667,6 +5371,166 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostCancellations", wireType)
 			}
+		case 70:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.ApprovedTransfers = append(m.ApprovedTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.ApprovedTransfers) == 0 {
+					m.ApprovedTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.ApprovedTransfers = append(m.ApprovedTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedTransfers", wireType)
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepartureReason", wireType)
+			}
+			m.DepartureReason = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.DepartureReason = Reason(_v)
+			if err != nil {
+				return err
+			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Legs", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Legs == nil {
+				m.Legs = &CallLegs{}
+			}
+			if err := m.Legs.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CallLegs) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CallLegs: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CallLegs: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbySessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.StandbySessionId = v
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectSessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DirectSessionId = v
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.PeerId = v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerSpeaker", wireType)
+			}
+			m.PeerSpeaker = 0
+			m.PeerSpeaker, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefersDirect", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.PrefersDirect = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4881,6 +5745,24 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int64(_v64)
 			m.ClockOffsetMs = v
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			m.Id, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			m.Revision = 0
+			m.Revision, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -155,6 +155,8 @@ type ClientMessage struct {
 	InstanceStartedAtMs *int64 `protobuf:"zigzag64,20,opt,name=instance_started_at_ms,json=instanceStartedAtMs,proto3,oneof" json:"instanceStartedAtMs,omitempty"`
 	// With a report of HEALTHY or PAUSED: the age of its evidence. The lease ends that much earlier.
 	EvidenceAgeMs uint32 `protobuf:"varint,12,opt,name=evidence_age_ms,json=evidenceAgeMs,proto3" json:"evidenceAgeMs,omitempty"`
+	// The instance is stopping, and closes this socket next.
+	Farewell bool `protobuf:"varint,60,opt,name=farewell,proto3" json:"farewell,omitempty"`
 }
 
 func (x *ClientMessage) Reset() {
@@ -261,6 +263,13 @@ func (x *ClientMessage) GetEvidenceAgeMs() uint32 {
 	return 0
 }
 
+func (x *ClientMessage) GetFarewell() bool {
+	if x != nil {
+		return x.Farewell
+	}
+	return false
+}
+
 // Any combination of fields may be set. They are handled in field order.
 type ServerMessage struct {
 	unknownFields []byte
@@ -277,19 +286,29 @@ type ServerMessage struct {
 	TunnelKey *TunnelKey `protobuf:"bytes,7,opt,name=tunnel_key,json=tunnelKey,proto3" json:"tunnelKey,omitempty"`
 	// For the other peer, whose tunnel this socket carries.
 	Tunnel *TunnelFrame `protobuf:"bytes,8,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
-	// Set when the other peer has closed its socket itself, as when its tab or process ends, and when it has returned.
+	// Set when the other peer's socket was closed from its end, as when its tab or process ends, and when it has returned.
 	IsPeerClosed *bool `protobuf:"varint,14,opt,name=is_peer_closed,json=isPeerClosed,proto3,oneof" json:"isPeerClosed,omitempty"`
+	// With is_peer_closed: the peer announced that. Otherwise a middlebox may have closed the socket.
+	HasPeerFarewell bool `protobuf:"varint,60,opt,name=has_peer_farewell,json=hasPeerFarewell,proto3" json:"hasPeerFarewell,omitempty"`
 	// With a pong: the cluster's Unix time.
 	PongTimeMs int64 `protobuf:"varint,13,opt,name=pong_time_ms,json=pongTimeMs,proto3" json:"pongTimeMs,omitempty"`
 	// With a pong: the lead of pong_time_ms over the nodes' shared clock, which never steps and by which the peer
 	// dates pictures and freezes. It is absent until the node has compared that clock with another's.
 	PongClockOffsetMs *int64 `protobuf:"zigzag64,30,opt,name=pong_clock_offset_ms,json=pongClockOffsetMs,proto3,oneof" json:"pongClockOffsetMs,omitempty"`
+	// With a socket's first pong_clock_offset_ms, and when it changes: the ID of the shared clock.
+	// The clock is a new one after all nodes have stopped.
+	PongClockId uint32 `protobuf:"fixed32,50,opt,name=pong_clock_id,json=pongClockId,proto3" json:"pongClockId,omitempty"`
 	// From a device of either role that no registry answers.
 	DeviceChoices *DeviceChoices `protobuf:"bytes,31,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
 	// With a pong: the socket's clock, which is the monotonic time since the node accepted the socket, plus 1.
 	SocketClockMs int64 `protobuf:"varint,9,opt,name=socket_clock_ms,json=socketClockMs,proto3" json:"socketClockMs,omitempty"`
+	// With a pong, from a saturated node: how long input has recently waited for its CPU. Until the next pong, the
+	// peer extends its timeouts by a multiple of that, and pings and dials less often.
+	NodeDelayMs uint32 `protobuf:"varint,11,opt,name=node_delay_ms,json=nodeDelayMs,proto3" json:"nodeDelayMs,omitempty"`
 	// Set if update lacks transfer records, which later messages have. The next update without it completes the list.
 	Page *TransferPage `protobuf:"bytes,10,opt,name=page,proto3" json:"page,omitempty"`
+	// Answers Signal.requests_ticket.
+	Ticket *RelayTicket `protobuf:"bytes,16,opt,name=ticket,proto3" json:"ticket,omitempty"`
 }
 
 func (x *ServerMessage) Reset() {
@@ -361,6 +380,13 @@ func (x *ServerMessage) GetIsPeerClosed() bool {
 	return false
 }
 
+func (x *ServerMessage) GetHasPeerFarewell() bool {
+	if x != nil {
+		return x.HasPeerFarewell
+	}
+	return false
+}
+
 func (x *ServerMessage) GetPongTimeMs() int64 {
 	if x != nil {
 		return x.PongTimeMs
@@ -371,6 +397,13 @@ func (x *ServerMessage) GetPongTimeMs() int64 {
 func (x *ServerMessage) GetPongClockOffsetMs() int64 {
 	if x != nil && x.PongClockOffsetMs != nil {
 		return *x.PongClockOffsetMs
+	}
+	return 0
+}
+
+func (x *ServerMessage) GetPongClockId() uint32 {
+	if x != nil {
+		return x.PongClockId
 	}
 	return 0
 }
@@ -389,9 +422,23 @@ func (x *ServerMessage) GetSocketClockMs() int64 {
 	return 0
 }
 
+func (x *ServerMessage) GetNodeDelayMs() uint32 {
+	if x != nil {
+		return x.NodeDelayMs
+	}
+	return 0
+}
+
 func (x *ServerMessage) GetPage() *TransferPage {
 	if x != nil {
 		return x.Page
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetTicket() *RelayTicket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -488,6 +535,9 @@ type Hello struct {
 	DatesStart bool `protobuf:"varint,20,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
 	// On a bridge: the instance's key, without bridge_urls. With it, an expired token can resume the instance.
 	TunnelKey *TunnelKey `protobuf:"bytes,30,opt,name=tunnel_key,json=tunnelKey,proto3" json:"tunnelKey,omitempty"`
+	// Opens this secondary leg instead of the token's session, if its ID derives from that session; see FormatLegID.
+	// Such a hello creates no session.
+	LegSessionId string `protobuf:"bytes,140,opt,name=leg_session_id,json=legSessionId,proto3" json:"legSessionId,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -587,6 +637,13 @@ func (x *Hello) GetTunnelKey() *TunnelKey {
 	return nil
 }
 
+func (x *Hello) GetLegSessionId() string {
+	if x != nil {
+		return x.LegSessionId
+	}
+	return ""
+}
+
 // Authenticates the tunnels of one instance. Every node can derive it from a token key.
 type TunnelKey struct {
 	unknownFields []byte
@@ -637,6 +694,8 @@ type TunnelFrame struct {
 	//	*TunnelFrame_SignedMessage
 	//	*TunnelFrame_Closed
 	Content isTunnelFrame_Content `protobuf_oneof:"content"`
+	// Replaces all other fields in a frame for the other peer itself. It needs FeaturePeerMessages.
+	PeerMessage *PeerMessage `protobuf:"bytes,7,opt,name=peer_message,json=peerMessage,proto3" json:"peerMessage,omitempty"`
 }
 
 func (x *TunnelFrame) Reset() {
@@ -694,6 +753,13 @@ func (x *TunnelFrame) GetClosed() bool {
 	return false
 }
 
+func (x *TunnelFrame) GetPeerMessage() *PeerMessage {
+	if x != nil {
+		return x.PeerMessage
+	}
+	return nil
+}
+
 type isTunnelFrame_Content interface {
 	isTunnelFrame_Content()
 }
@@ -723,6 +789,43 @@ func (*TunnelFrame_Nonce) isTunnelFrame_Content() {}
 func (*TunnelFrame_SignedMessage) isTunnelFrame_Content() {}
 
 func (*TunnelFrame_Closed) isTunnelFrame_Content() {}
+
+// What a peer sends on its routes because signaling may not deliver it.
+type PeerMessage struct {
+	unknownFields []byte
+	Descriptions  []*Description `protobuf:"bytes,1,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
+	// With id and file: transfers whose records the receiver lacks. It may store their chunks, but nothing more.
+	Offers []*Transfer `protobuf:"bytes,10,rep,name=offers,proto3" json:"offers,omitempty"`
+	// Earlier offers whose transfers have ended or been cancelled.
+	WithdrawnOffers []uint64 `protobuf:"fixed64,11,rep,packed,name=withdrawn_offers,json=withdrawnOffers,proto3" json:"withdrawnOffers,omitempty"`
+}
+
+func (x *PeerMessage) Reset() {
+	*x = PeerMessage{}
+}
+
+func (*PeerMessage) ProtoMessage() {}
+
+func (x *PeerMessage) GetDescriptions() []*Description {
+	if x != nil {
+		return x.Descriptions
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetOffers() []*Transfer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetWithdrawnOffers() []uint64 {
+	if x != nil {
+		return x.WithdrawnOffers
+	}
+	return nil
+}
 
 type TunnelOpen struct {
 	unknownFields []byte
@@ -850,6 +953,8 @@ type SocketError struct {
 	KeepsSocket bool `protobuf:"varint,50,opt,name=keeps_socket,json=keepsSocket,proto3" json:"keepsSocket,omitempty"`
 	// With NODE_OVERLOADED: the cluster has capacity, so the peer may dial each other node once before retry_after_ms.
 	MayTryOtherNodes bool `protobuf:"varint,4,opt,name=may_try_other_nodes,json=mayTryOtherNodes,proto3" json:"mayTryOtherNodes,omitempty"`
+	// With TOKEN_EXPIRED: no node will accept this token for the session, whatever its clock reads.
+	IsTokenRevoked bool `protobuf:"varint,70,opt,name=is_token_revoked,json=isTokenRevoked,proto3" json:"isTokenRevoked,omitempty"`
 }
 
 func (x *SocketError) Reset() {
@@ -910,6 +1015,13 @@ func (x *SocketError) GetKeepsSocket() bool {
 func (x *SocketError) GetMayTryOtherNodes() bool {
 	if x != nil {
 		return x.MayTryOtherNodes
+	}
+	return false
+}
+
+func (x *SocketError) GetIsTokenRevoked() bool {
+	if x != nil {
+		return x.IsTokenRevoked
 	}
 	return false
 }
@@ -1143,7 +1255,7 @@ func (x *BeginAttempt) GetTimeoutMs() uint32 {
 	return 0
 }
 
-// Marks the open attempt recovered by evidence on path. That path becomes active and preferred if it is
+// Marks the open attempt recovered by evidence on path, which from format 5 may be a ticket path. That path becomes active and preferred if it is
 // in use; otherwise the preferred path does. The newest other relay path stays as a spare, and so does
 // the newest direct path of a relayed session. The rest are dropped.
 type CompleteAttempt struct {
@@ -1296,6 +1408,10 @@ type ConfirmTransfers struct {
 	Incomplete []uint64 `protobuf:"fixed64,3,rep,packed,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// From a sender, after REGISTRY_ROLLED_BACK: the registry had cancelled these. At most MaxUnfinishedTransferCount.
 	Cancelled []uint64 `protobuf:"fixed64,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// As cancelled: these are unfinished, and no user has paused or cancelled them, so their receiver may publish them.
+	Approved []uint64 `protobuf:"fixed64,70,rep,packed,name=approved,proto3" json:"approved,omitempty"`
+	// Those of incomplete that the store has never verified, and so cannot have published. Their failure is confirmed.
+	Absent []uint64 `protobuf:"fixed64,71,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 }
 
 func (x *ConfirmTransfers) Reset() {
@@ -1332,16 +1448,33 @@ func (x *ConfirmTransfers) GetCancelled() []uint64 {
 	return nil
 }
 
+func (x *ConfirmTransfers) GetApproved() []uint64 {
+	if x != nil {
+		return x.Approved
+	}
+	return nil
+}
+
+func (x *ConfirmTransfers) GetAbsent() []uint64 {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 // From the expert or, in registry format 4, from the field peer on behalf of an expert without signaling.
 // It changes nothing that peers see, and also applies after the session's end.
 type RecordFreezes struct {
 	unknownFields []byte
 	// At most MaxFreezeCount, oldest first. Those with a sequence that the store has reported are skipped.
+	// With evidence, they repeat it for a registry before format 5.
 	Freezes []*Freeze `protobuf:"bytes,1,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// The peer's clock at the proposal, which the server derives from ClientMessage.sent_at_ms.
 	PeerClockMs int64 `protobuf:"varint,2,opt,name=peer_clock_ms,json=peerClockMs,proto3" json:"peerClockMs,omitempty"`
 	// The cluster's Unix time at which the peer's clock read 0. It lets the leader correct for the request's transit.
 	ClockOriginMs int64 `protobuf:"varint,3,opt,name=clock_origin_ms,json=clockOriginMs,proto3" json:"clockOriginMs,omitempty"`
+	// At most MaxFreezeCount observations.
+	Evidence *PictureEvidence `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
 }
 
 func (x *RecordFreezes) Reset() {
@@ -1369,6 +1502,13 @@ func (x *RecordFreezes) GetClockOriginMs() int64 {
 		return x.ClockOriginMs
 	}
 	return 0
+}
+
+func (x *RecordFreezes) GetEvidence() *PictureEvidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
 }
 
 // A final reply travels with an update that holds the grant as of the request's commit or later.
@@ -1434,8 +1574,17 @@ type Report struct {
 	Picture *PictureReport `protobuf:"bytes,12,opt,name=picture,proto3" json:"picture,omitempty"`
 	// The cluster's Unix time of the expert's newest picture that the sender knows of; 0 if it knows of none.
 	PictureShownAtMs int64 `protobuf:"varint,13,opt,name=picture_shown_at_ms,json=pictureShownAtMs,proto3" json:"pictureShownAtMs,omitempty"`
+	// The generation of the instance that showed that picture, or 0.
+	PictureGeneration uint64 `protobuf:"varint,50,opt,name=picture_generation,json=pictureGeneration,proto3" json:"pictureGeneration,omitempty"`
+	// From the field peer: the heartbeat that named that picture was so late that others may have followed.
+	IsPictureLate bool `protobuf:"varint,51,opt,name=is_picture_late,json=isPictureLate,proto3" json:"isPictureLate,omitempty"`
+	// The shared clock of the times in this report, and how it differs from those that the peer has used before.
+	ClockId      uint32         `protobuf:"fixed32,52,opt,name=clock_id,json=clockId,proto3" json:"clockId,omitempty"`
+	ClockChanges []*ClockChange `protobuf:"bytes,53,rep,name=clock_changes,json=clockChanges,proto3" json:"clockChanges,omitempty"`
 	// From a field peer that has left: the picture moved until then, or the expert has confirmed the leave.
 	HasLeftWithoutFreeze bool `protobuf:"varint,30,opt,name=has_left_without_freeze,json=hasLeftWithoutFreeze,proto3" json:"hasLeftWithoutFreeze,omitempty"`
+	// The field peer's pictures cannot be checked, so a hung camera may go unnoticed.
+	IsCaptureUnverified bool `protobuf:"varint,40,opt,name=is_capture_unverified,json=isCaptureUnverified,proto3" json:"isCaptureUnverified,omitempty"`
 	// From an instance that is not registered.
 	DeviceChoices *DeviceChoices `protobuf:"bytes,31,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
 }
@@ -1481,9 +1630,44 @@ func (x *Report) GetPictureShownAtMs() int64 {
 	return 0
 }
 
+func (x *Report) GetPictureGeneration() uint64 {
+	if x != nil {
+		return x.PictureGeneration
+	}
+	return 0
+}
+
+func (x *Report) GetIsPictureLate() bool {
+	if x != nil {
+		return x.IsPictureLate
+	}
+	return false
+}
+
+func (x *Report) GetClockId() uint32 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *Report) GetClockChanges() []*ClockChange {
+	if x != nil {
+		return x.ClockChanges
+	}
+	return nil
+}
+
 func (x *Report) GetHasLeftWithoutFreeze() bool {
 	if x != nil {
 		return x.HasLeftWithoutFreeze
+	}
+	return false
+}
+
+func (x *Report) GetIsCaptureUnverified() bool {
+	if x != nil {
+		return x.IsCaptureUnverified
 	}
 	return false
 }
@@ -1561,6 +1745,10 @@ type Signal struct {
 	// Accompanies descriptions and acknowledgements. It bounds the offset between the
 	// peers' clocks before media can fill a queue, and counts only if one of their paths is live.
 	Probe *Probe `protobuf:"bytes,4,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Asks the shard leader for a RelayTicket. Such a signal has nothing else, and is not meant for the other peer.
+	RequestsTicket bool `protobuf:"varint,12,opt,name=requests_ticket,json=requestsTicket,proto3" json:"requestsTicket,omitempty"`
+	// For the shard leader: a relay path that has just lost or delayed far more packets than the sender's other paths, or 0.
+	FaultyPath uint32 `protobuf:"varint,90,opt,name=faulty_path,json=faultyPath,proto3" json:"faultyPath,omitempty"`
 }
 
 func (x *Signal) Reset() {
@@ -1597,6 +1785,20 @@ func (x *Signal) GetProbe() *Probe {
 	return nil
 }
 
+func (x *Signal) GetRequestsTicket() bool {
+	if x != nil {
+		return x.RequestsTicket
+	}
+	return false
+}
+
+func (x *Signal) GetFaultyPath() uint32 {
+	if x != nil {
+		return x.FaultyPath
+	}
+	return 0
+}
+
 // One end of a path: an SDP or its equivalent, with all candidates so far.
 type Description struct {
 	unknownFields []byte
@@ -1608,6 +1810,8 @@ type Description struct {
 	// A browser lists those of each peer connection that needs it, separated by spaces.
 	IceUfrag    string `protobuf:"bytes,4,opt,name=ice_ufrag,json=iceUfrag,proto3" json:"iceUfrag,omitempty"`
 	IcePassword string `protobuf:"bytes,5,opt,name=ice_password,json=icePassword,proto3" json:"icePassword,omitempty"`
+	// From the expert, for a path that a ticket has opened: what the field peer needs to open it.
+	TicketPath *PathConfig `protobuf:"bytes,12,opt,name=ticket_path,json=ticketPath,proto3" json:"ticketPath,omitempty"`
 }
 
 func (x *Description) Reset() {
@@ -1651,6 +1855,13 @@ func (x *Description) GetIcePassword() string {
 	return ""
 }
 
+func (x *Description) GetTicketPath() *PathConfig {
+	if x != nil {
+		return x.TicketPath
+	}
+	return nil
+}
+
 func (m *ClientMessage) CloneVT() *ClientMessage {
 	if m == nil {
 		return (*ClientMessage)(nil)
@@ -1662,6 +1873,7 @@ func (m *ClientMessage) CloneVT() *ClientMessage {
 	r.SocketClockMs = m.SocketClockMs
 	r.ReceivedRecordCount = m.ReceivedRecordCount
 	r.EvidenceAgeMs = m.EvidenceAgeMs
+	r.Farewell = m.Farewell
 	r.Hello = protobuf_go_lite.CloneVTValue(m.Hello)
 	r.Requests = protobuf_go_lite.CloneVTSlice(m.Requests)
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
@@ -1686,8 +1898,11 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 	}
 	r := new(ServerMessage)
 	r.Pong = m.Pong
+	r.HasPeerFarewell = m.HasPeerFarewell
 	r.PongTimeMs = m.PongTimeMs
+	r.PongClockId = m.PongClockId
 	r.SocketClockMs = m.SocketClockMs
+	r.NodeDelayMs = m.NodeDelayMs
 	r.Welcome = protobuf_go_lite.CloneVTValue(m.Welcome)
 	r.Update = protobuf_go_lite.CloneVTValue(m.Update)
 	r.Reply = protobuf_go_lite.CloneVTValue(m.Reply)
@@ -1699,6 +1914,7 @@ func (m *ServerMessage) CloneVT() *ServerMessage {
 	r.PongClockOffsetMs = protobuf_go_lite.ClonePtr(m.PongClockOffsetMs)
 	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
 	r.Page = protobuf_go_lite.CloneVTValue(m.Page)
+	r.Ticket = protobuf_go_lite.CloneVTValue(m.Ticket)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1758,6 +1974,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.MeasuresRegions = m.MeasuresRegions
 	r.AcceptsPages = m.AcceptsPages
 	r.DatesStart = m.DatesStart
+	r.LegSessionId = m.LegSessionId
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
 	r.TransferCursor = protobuf_go_lite.CloneVTValue(m.TransferCursor)
@@ -1800,6 +2017,7 @@ func (m *TunnelFrame) CloneVT() *TunnelFrame {
 	if m.Content != nil {
 		r.Content = m.Content.(interface{ CloneOneofVT() isTunnelFrame_Content }).CloneOneofVT()
 	}
+	r.PeerMessage = protobuf_go_lite.CloneVTValue(m.PeerMessage)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1859,6 +2077,24 @@ func (m *TunnelFrame_Closed) CloneVT() *TunnelFrame_Closed {
 }
 
 func (m *TunnelFrame_Closed) CloneOneofVT() isTunnelFrame_Content {
+	return m.CloneVT()
+}
+
+func (m *PeerMessage) CloneVT() *PeerMessage {
+	if m == nil {
+		return (*PeerMessage)(nil)
+	}
+	r := new(PeerMessage)
+	r.Descriptions = protobuf_go_lite.CloneVTSlice(m.Descriptions)
+	r.Offers = protobuf_go_lite.CloneVTSlice(m.Offers)
+	r.WithdrawnOffers = protobuf_go_lite.CloneSlice(m.WithdrawnOffers)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *PeerMessage) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1941,6 +2177,7 @@ func (m *SocketError) CloneVT() *SocketError {
 	r.AreOutcomesFinal = m.AreOutcomesFinal
 	r.KeepsSocket = m.KeepsSocket
 	r.MayTryOtherNodes = m.MayTryOtherNodes
+	r.IsTokenRevoked = m.IsTokenRevoked
 	r.UnconfirmedTransfers = protobuf_go_lite.CloneSlice(m.UnconfirmedTransfers)
 	r.FinalTransfers = protobuf_go_lite.CloneSlice(m.FinalTransfers)
 	if len(m.unknownFields) > 0 {
@@ -2192,6 +2429,8 @@ func (m *ConfirmTransfers) CloneVT() *ConfirmTransfers {
 	r.Completed = protobuf_go_lite.CloneSlice(m.Completed)
 	r.Incomplete = protobuf_go_lite.CloneSlice(m.Incomplete)
 	r.Cancelled = protobuf_go_lite.CloneSlice(m.Cancelled)
+	r.Approved = protobuf_go_lite.CloneSlice(m.Approved)
+	r.Absent = protobuf_go_lite.CloneSlice(m.Absent)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2210,6 +2449,7 @@ func (m *RecordFreezes) CloneVT() *RecordFreezes {
 	r.PeerClockMs = m.PeerClockMs
 	r.ClockOriginMs = m.ClockOriginMs
 	r.Freezes = protobuf_go_lite.CloneVTSlice(m.Freezes)
+	r.Evidence = protobuf_go_lite.CloneVTValue(m.Evidence)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2249,8 +2489,13 @@ func (m *Report) CloneVT() *Report {
 	r.Status = m.Status
 	r.Reason = m.Reason
 	r.PictureShownAtMs = m.PictureShownAtMs
+	r.PictureGeneration = m.PictureGeneration
+	r.IsPictureLate = m.IsPictureLate
+	r.ClockId = m.ClockId
 	r.HasLeftWithoutFreeze = m.HasLeftWithoutFreeze
+	r.IsCaptureUnverified = m.IsCaptureUnverified
 	r.Picture = protobuf_go_lite.CloneVTValue(m.Picture)
+	r.ClockChanges = protobuf_go_lite.CloneVTSlice(m.ClockChanges)
 	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2288,6 +2533,8 @@ func (m *Signal) CloneVT() *Signal {
 	}
 	r := new(Signal)
 	r.ReplyRequested = m.ReplyRequested
+	r.RequestsTicket = m.RequestsTicket
+	r.FaultyPath = m.FaultyPath
 	r.Descriptions = protobuf_go_lite.CloneVTSlice(m.Descriptions)
 	r.Acknowledgements = protobuf_go_lite.CloneVTSlice(m.Acknowledgements)
 	r.Probe = protobuf_go_lite.CloneVTValue(m.Probe)
@@ -2311,6 +2558,7 @@ func (m *Description) CloneVT() *Description {
 	r.IceUfrag = m.IceUfrag
 	r.IcePassword = m.IcePassword
 	r.Payload = protobuf_go_lite.CloneBytes(m.Payload)
+	r.TicketPath = protobuf_go_lite.CloneVTValue(m.TicketPath)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2369,6 +2617,9 @@ func (this *ClientMessage) EqualVT(that *ClientMessage) bool {
 	if !protobuf_go_lite.EqualPtr(this.InstanceStartedAtMs, that.InstanceStartedAtMs) {
 		return false
 	}
+	if this.Farewell != that.Farewell {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2415,16 +2666,28 @@ func (this *ServerMessage) EqualVT(that *ServerMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Page, that.Page) {
 		return false
 	}
+	if this.NodeDelayMs != that.NodeDelayMs {
+		return false
+	}
 	if this.PongTimeMs != that.PongTimeMs {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.IsPeerClosed, that.IsPeerClosed) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Ticket, that.Ticket) {
+		return false
+	}
 	if !protobuf_go_lite.EqualPtr(this.PongClockOffsetMs, that.PongClockOffsetMs) {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
+		return false
+	}
+	if this.PongClockId != that.PongClockId {
+		return false
+	}
+	if this.HasPeerFarewell != that.HasPeerFarewell {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2529,6 +2792,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.StoredCreatedAtMs != that.StoredCreatedAtMs {
 		return false
 	}
+	if this.LegSessionId != that.LegSessionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2586,6 +2852,9 @@ func (this *TunnelFrame) EqualVT(that *TunnelFrame) bool {
 		return false
 	}
 	if this.IsFromNode != that.IsFromNode {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.PeerMessage, that.PeerMessage) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2666,6 +2935,31 @@ func (this *TunnelFrame_Closed) EqualVT(thatIface isTunnelFrame_Content) bool {
 	return true
 }
 
+func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Descriptions, that.Descriptions, func() *Description { return &Description{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Offers, that.Offers, func() *Transfer { return &Transfer{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.WithdrawnOffers, that.WithdrawnOffers) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PeerMessage) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*PeerMessage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *TunnelOpen) EqualVT(that *TunnelOpen) bool {
 	if this == that {
 		return true
@@ -2782,6 +3076,9 @@ func (this *SocketError) EqualVT(that *SocketError) bool {
 		return false
 	}
 	if this.KeepsSocket != that.KeepsSocket {
+		return false
+	}
+	if this.IsTokenRevoked != that.IsTokenRevoked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3126,6 +3423,12 @@ func (this *ConfirmTransfers) EqualVT(that *ConfirmTransfers) bool {
 	if !protobuf_go_lite.EqualSlice(this.Cancelled, that.Cancelled) {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.Approved, that.Approved) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Absent, that.Absent) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3149,6 +3452,9 @@ func (this *RecordFreezes) EqualVT(that *RecordFreezes) bool {
 		return false
 	}
 	if this.ClockOriginMs != that.ClockOriginMs {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Evidence, that.Evidence) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3219,6 +3525,21 @@ func (this *Report) EqualVT(that *Report) bool {
 	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
 		return false
 	}
+	if this.IsCaptureUnverified != that.IsCaptureUnverified {
+		return false
+	}
+	if this.PictureGeneration != that.PictureGeneration {
+		return false
+	}
+	if this.IsPictureLate != that.IsPictureLate {
+		return false
+	}
+	if this.ClockId != that.ClockId {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.ClockChanges, that.ClockChanges, func() *ClockChange { return &ClockChange{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3278,6 +3599,12 @@ func (this *Signal) EqualVT(that *Signal) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Probe, that.Probe) {
 		return false
 	}
+	if this.RequestsTicket != that.RequestsTicket {
+		return false
+	}
+	if this.FaultyPath != that.FaultyPath {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3307,6 +3634,9 @@ func (this *Description) EqualVT(that *Description) bool {
 		return false
 	}
 	if this.IcePassword != that.IcePassword {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.TicketPath, that.TicketPath) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3347,6 +3677,13 @@ func (m *ClientMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Farewell {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Farewell)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.InstanceStartedAtMs != nil {
 		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, *m.InstanceStartedAtMs)
@@ -3484,6 +3821,20 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.HasPeerFarewell {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasPeerFarewell)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.PongClockId != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.PongClockId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x95
+	}
 	if m.DeviceChoices != nil {
 		size, err := m.DeviceChoices.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3503,6 +3854,18 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Ticket != nil {
+		size, err := m.Ticket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.IsPeerClosed != nil {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.IsPeerClosed)
 		i--
@@ -3512,6 +3875,11 @@ func (m *ServerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PongTimeMs))
 		i--
 		dAtA[i] = 0x68
+	}
+	if m.NodeDelayMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.NodeDelayMs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Page != nil {
 		size, err := m.Page.MarshalToSizedBufferVT(dAtA[:i])
@@ -3729,6 +4097,13 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.LegSessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.LegSessionId)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.StoredCreatedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredCreatedAtMs))
 		i--
@@ -3908,6 +4283,16 @@ func (m *TunnelFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.PeerMessage != nil {
+		size, err := m.PeerMessage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.IsFromNode {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsFromNode)
 		i--
@@ -3980,6 +4365,70 @@ func (m *TunnelFrame_Closed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x30
 	return len(dAtA) - i, nil
 }
+func (m *PeerMessage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PeerMessage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.WithdrawnOffers) > 0 {
+		for iNdEx := len(m.WithdrawnOffers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.WithdrawnOffers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.WithdrawnOffers)*8))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if len(m.Offers) > 0 {
+		for iNdEx := len(m.Offers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Offers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if len(m.Descriptions) > 0 {
+		for iNdEx := len(m.Descriptions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Descriptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *TunnelOpen) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4187,6 +4636,13 @@ func (m *SocketError) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsTokenRevoked {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsTokenRevoked)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.KeepsSocket {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.KeepsSocket)
@@ -4798,6 +5254,26 @@ func (m *ConfirmTransfers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Absent) > 0 {
+		for iNdEx := len(m.Absent) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Absent[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Absent)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	if len(m.Approved) > 0 {
+		for iNdEx := len(m.Approved) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Approved[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.Approved)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.Cancelled) > 0 {
 		for iNdEx := len(m.Cancelled) - 1; iNdEx >= 0; iNdEx-- {
 			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Cancelled[iNdEx]))
@@ -4860,6 +5336,16 @@ func (m *RecordFreezes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Evidence != nil {
+		size, err := m.Evidence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.ClockOriginMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClockOriginMs))
@@ -4971,6 +5457,48 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.ClockChanges) > 0 {
+		for iNdEx := len(m.ClockChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ClockChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.ClockId != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.ClockId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa5
+	}
+	if m.IsPictureLate {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsPictureLate)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.PictureGeneration != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PictureGeneration))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsCaptureUnverified {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsCaptureUnverified)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.DeviceChoices != nil {
 		size, err := m.DeviceChoices.MarshalToSizedBufferVT(dAtA[:i])
@@ -5110,6 +5638,18 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.FaultyPath != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FaultyPath))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RequestsTicket {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RequestsTicket)
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Probe != nil {
 		size, err := m.Probe.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5181,6 +5721,16 @@ func (m *Description) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.TicketPath != nil {
+		size, err := m.TicketPath.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if len(m.IcePassword) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.IcePassword)
 		i--
@@ -5247,6 +5797,7 @@ func (m *ClientMessage) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EvidenceAgeMs)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.QueuedMs)
 	n += protobuf_go_lite.SizeZigzagPtr(2, m.InstanceStartedAtMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Farewell)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5291,13 +5842,20 @@ func (m *ServerMessage) SizeVT() (n int) {
 		l = m.Page.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.NodeDelayMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PongTimeMs)
 	n += protobuf_go_lite.SizeBoolPtr(1, m.IsPeerClosed)
+	if m.Ticket != nil {
+		l = m.Ticket.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += protobuf_go_lite.SizeZigzagPtr(2, m.PongClockOffsetMs)
 	if m.DeviceChoices != nil {
 		l = m.DeviceChoices.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.PongClockId)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasPeerFarewell)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5358,6 +5916,7 @@ func (m *Hello) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.StoredCreatedAtMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.LegSessionId)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5385,6 +5944,10 @@ func (m *TunnelFrame) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsFromNode)
 	if vtmsg, ok := m.Content.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.PeerMessage != nil {
+		l = m.PeerMessage.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5431,6 +5994,25 @@ func (m *TunnelFrame_Closed) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolValue(1)
 	return n
 }
+func (m *PeerMessage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	for _, e := range m.Descriptions {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	for _, e := range m.Offers {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeFixed64Packed(1, m.WithdrawnOffers)
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *TunnelOpen) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5496,6 +6078,7 @@ func (m *SocketError) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.UnconfirmedTransfers)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.FinalTransfers)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.KeepsSocket)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsTokenRevoked)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5722,6 +6305,8 @@ func (m *ConfirmTransfers) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.Completed)
 	n += protobuf_go_lite.SizeFixed64Packed(1, m.Incomplete)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.Cancelled)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.Approved)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.Absent)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5738,6 +6323,10 @@ func (m *RecordFreezes) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PeerClockMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClockOriginMs)
+	if m.Evidence != nil {
+		l = m.Evidence.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5774,6 +6363,14 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasLeftWithoutFreeze)
 	if m.DeviceChoices != nil {
 		l = m.DeviceChoices.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsCaptureUnverified)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.PictureGeneration)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsPictureLate)
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.ClockId)
+	for _, e := range m.ClockChanges {
+		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += len(m.unknownFields)
@@ -5814,6 +6411,8 @@ func (m *Signal) SizeVT() (n int) {
 		l = m.Probe.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.RequestsTicket)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.FaultyPath)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5829,6 +6428,10 @@ func (m *Description) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Payload)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.IceUfrag)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.IcePassword)
+	if m.TicketPath != nil {
+		l = m.TicketPath.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6037,6 +6640,16 @@ func (m *ClientMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int64(_v64)
 			m.InstanceStartedAtMs = &v
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Farewell", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Farewell = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6217,6 +6830,15 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeDelayMs", wireType)
+			}
+			m.NodeDelayMs = 0
+			m.NodeDelayMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PongTimeMs", wireType)
@@ -6237,6 +6859,21 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v)
 			m.IsPeerClosed = &b
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Ticket == nil {
+				m.Ticket = &RelayTicket{}
+			}
+			if err := m.Ticket.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PongClockOffsetMs", wireType)
@@ -6264,6 +6901,27 @@ func (m *ServerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PongClockId", wireType)
+			}
+			m.PongClockId = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.PongClockId = uint32(_v32)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPeerFarewell", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasPeerFarewell = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6610,6 +7268,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegSessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LegSessionId = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6794,6 +7462,123 @@ func (m *TunnelFrame) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v)
 			m.Content = &TunnelFrame_Closed{Closed: b}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerMessage", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.PeerMessage == nil {
+				m.PeerMessage = &PeerMessage{}
+			}
+			if err := m.PeerMessage.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PeerMessage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PeerMessage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Descriptions", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Descriptions = append(m.Descriptions, &Description{})
+			if err := m.Descriptions[len(m.Descriptions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offers", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Offers = append(m.Offers, &Transfer{})
+			if err := m.Offers[len(m.Offers)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.WithdrawnOffers = append(m.WithdrawnOffers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.WithdrawnOffers) == 0 {
+					m.WithdrawnOffers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.WithdrawnOffers = append(m.WithdrawnOffers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnOffers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7215,6 +8000,16 @@ func (m *SocketError) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.KeepsSocket = bool(v)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTokenRevoked", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsTokenRevoked = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8014,6 +8809,74 @@ func (m *ConfirmTransfers) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancelled", wireType)
 			}
+		case 70:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.Approved = append(m.Approved, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.Approved) == 0 {
+					m.Approved = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.Approved = append(m.Approved, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Approved", wireType)
+			}
+		case 71:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.Absent = append(m.Absent, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.Absent) == 0 {
+					m.Absent = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.Absent = append(m.Absent, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Absent", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8087,6 +8950,21 @@ func (m *RecordFreezes) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evidence", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Evidence == nil {
+				m.Evidence = &PictureEvidence{}
+			}
+			if err := m.Evidence.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8301,6 +9179,59 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCaptureUnverified", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsCaptureUnverified = bool(v)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureGeneration", wireType)
+			}
+			m.PictureGeneration = 0
+			m.PictureGeneration, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPictureLate", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsPictureLate = bool(v)
+		case 52:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ClockId = uint32(_v32)
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockChanges", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ClockChanges = append(m.ClockChanges, &ClockChange{})
+			if err := m.ClockChanges[len(m.ClockChanges)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8486,6 +9417,25 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsTicket", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RequestsTicket = bool(v)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FaultyPath", wireType)
+			}
+			m.FaultyPath = 0
+			m.FaultyPath, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8574,6 +9524,21 @@ func (m *Description) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IcePassword = v
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketPath", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.TicketPath == nil {
+				m.TicketPath = &PathConfig{}
+			}
+			if err := m.TicketPath.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -23,17 +23,20 @@ const (
 	Setting_LEAVE           Setting = 3
 	Setting_PAUSE_TRANSFER  Setting = 4
 	Setting_CANCEL_TRANSFER Setting = 5
+	// Sets Intent.finishes_uploads.
+	Setting_FINISH_UPLOADS Setting = 130
 )
 
 // Enum value maps for Setting.
 var (
 	Setting_name = map[int32]string{
-		0: "NO_SETTING",
-		1: "PAUSE_VIDEO",
-		2: "MUTE",
-		3: "LEAVE",
-		4: "PAUSE_TRANSFER",
-		5: "CANCEL_TRANSFER",
+		0:   "NO_SETTING",
+		1:   "PAUSE_VIDEO",
+		2:   "MUTE",
+		3:   "LEAVE",
+		4:   "PAUSE_TRANSFER",
+		5:   "CANCEL_TRANSFER",
+		130: "FINISH_UPLOADS",
 	}
 	Setting_value = map[string]int32{
 		"NO_SETTING":      0,
@@ -42,6 +45,7 @@ var (
 		"LEAVE":           3,
 		"PAUSE_TRANSFER":  4,
 		"CANCEL_TRANSFER": 5,
+		"FINISH_UPLOADS":  130,
 	}
 )
 
@@ -68,6 +72,9 @@ type PeerState struct {
 	CommittedIntent *Intent `protobuf:"bytes,3,opt,name=committed_intent,json=committedIntent,proto3" json:"committedIntent,omitempty"`
 	// Actions that the registry has not confirmed, at most one per setting and transfer.
 	PendingActions []*Action `protobuf:"bytes,4,rep,name=pending_actions,json=pendingActions,proto3" json:"pendingActions,omitempty"`
+	// The generation and sequence of the newest intent that a registered instance on this store has made.
+	ChoicesGeneration uint64 `protobuf:"varint,40,opt,name=choices_generation,json=choicesGeneration,proto3" json:"choicesGeneration,omitempty"`
+	ChoicesSequence   uint64 `protobuf:"varint,41,opt,name=choices_sequence,json=choicesSequence,proto3" json:"choicesSequence,omitempty"`
 	// The other peer's intent, with its store's ID, while it is known only from a heartbeat.
 	AnnouncedPeer *Peer           `protobuf:"bytes,22,opt,name=announced_peer,json=announcedPeer,proto3" json:"announcedPeer,omitempty"`
 	OutgoingFiles []*OutgoingFile `protobuf:"bytes,5,rep,name=outgoing_files,json=outgoingFiles,proto3" json:"outgoingFiles,omitempty"`
@@ -82,7 +89,7 @@ type PeerState struct {
 	OutdatedTransfers []uint64 `protobuf:"fixed64,9,rep,packed,name=outdated_transfers,json=outdatedTransfers,proto3" json:"outdatedTransfers,omitempty"`
 	// From the newest welcome.
 	NodeUrls []string `protobuf:"bytes,10,rep,name=node_urls,json=nodeUrls,proto3" json:"nodeUrls,omitempty"`
-	// The freezes that the registry may lack, on the clock of the instance that stored them.
+	// Only earlier releases write this field and the next two. The freezes that the registry may lack, on the clock of the instance that stored them.
 	UnreportedFreezes []*Freeze `protobuf:"bytes,11,rep,name=unreported_freezes,json=unreportedFreezes,proto3" json:"unreportedFreezes,omitempty"`
 	// The Unix time at which that clock read 0.
 	ClockOriginMs int64 `protobuf:"varint,12,opt,name=clock_origin_ms,json=clockOriginMs,proto3" json:"clockOriginMs,omitempty"`
@@ -93,6 +100,10 @@ type PeerState struct {
 	PictureGeneration uint64 `protobuf:"varint,14,opt,name=picture_generation,json=pictureGeneration,proto3" json:"pictureGeneration,omitempty"`
 	// The cluster's time less this device's wall clock.
 	ClockCorrectionMs int64 `protobuf:"varint,15,opt,name=clock_correction_ms,json=clockCorrectionMs,proto3" json:"clockCorrectionMs,omitempty"`
+	// The shared clock to which clock_correction_ms belongs.
+	ClockId uint32 `protobuf:"fixed32,50,opt,name=clock_id,json=clockId,proto3" json:"clockId,omitempty"`
+	// What the registry may lack about the expert's picture.
+	PictureEvidence *PictureEvidence `protobuf:"bytes,51,opt,name=picture_evidence,json=pictureEvidence,proto3" json:"pictureEvidence,omitempty"`
 	// The outcomes that the application may not have received, or whose partial files may remain.
 	UnreleasedTransfers []*Transfer `protobuf:"bytes,20,rep,name=unreleased_transfers,json=unreleasedTransfers,proto3" json:"unreleasedTransfers,omitempty"`
 	// The newest incoming transfers whose files this store has published, oldest first.
@@ -104,6 +115,10 @@ type PeerState struct {
 	SessionCreatedAtMs int64 `protobuf:"varint,32,opt,name=session_created_at_ms,json=sessionCreatedAtMs,proto3" json:"sessionCreatedAtMs,omitempty"`
 	// By source, the newest transfer that one instance left unfinished and a later one could not complete.
 	InterruptedFiles []*OutgoingFile `protobuf:"bytes,33,rep,name=interrupted_files,json=interruptedFiles,proto3" json:"interruptedFiles,omitempty"`
+	// The incoming transfers that only their sender has offered. They may have partial files, and have no saved chunk.
+	ProvisionalTransfers []uint64 `protobuf:"fixed64,34,rep,packed,name=provisional_transfers,json=provisionalTransfers,proto3" json:"provisionalTransfers,omitempty"`
+	// True once the registry has shown that the other peer is an SFU.
+	HasSfu bool `protobuf:"varint,130,opt,name=has_sfu,json=hasSfu,proto3" json:"hasSfu,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -138,6 +153,20 @@ func (x *PeerState) GetPendingActions() []*Action {
 		return x.PendingActions
 	}
 	return nil
+}
+
+func (x *PeerState) GetChoicesGeneration() uint64 {
+	if x != nil {
+		return x.ChoicesGeneration
+	}
+	return 0
+}
+
+func (x *PeerState) GetChoicesSequence() uint64 {
+	if x != nil {
+		return x.ChoicesSequence
+	}
+	return 0
 }
 
 func (x *PeerState) GetAnnouncedPeer() *Peer {
@@ -224,6 +253,20 @@ func (x *PeerState) GetClockCorrectionMs() int64 {
 	return 0
 }
 
+func (x *PeerState) GetClockId() uint32 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *PeerState) GetPictureEvidence() *PictureEvidence {
+	if x != nil {
+		return x.PictureEvidence
+	}
+	return nil
+}
+
 func (x *PeerState) GetUnreleasedTransfers() []*Transfer {
 	if x != nil {
 		return x.UnreleasedTransfers
@@ -266,20 +309,34 @@ func (x *PeerState) GetInterruptedFiles() []*OutgoingFile {
 	return nil
 }
 
+func (x *PeerState) GetProvisionalTransfers() []uint64 {
+	if x != nil {
+		return x.ProvisionalTransfers
+	}
+	return nil
+}
+
+func (x *PeerState) GetHasSfu() bool {
+	if x != nil {
+		return x.HasSfu
+	}
+	return false
+}
+
 // One user action: it sets or clears one setting.
 type Action struct {
 	unknownFields []byte
 	Setting       Setting `protobuf:"varint,1,opt,name=setting,proto3" json:"setting,omitempty"`
 	Value         bool    `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
 	Transfer      uint64  `protobuf:"fixed64,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	// The newest generation of this store as of the action or its merge. The action is later than all intents up to it.
+	// Earlier releases store the newest generation of their store.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The device's Unix time of an action that no registered instance has merged yet; otherwise 0.
+	// It identifies the action in DeviceChoices. Only earlier releases compare it with another time.
 	ChosenAtMs int64 `protobuf:"varint,5,opt,name=chosen_at_ms,json=chosenAtMs,proto3" json:"chosenAtMs,omitempty"`
-	// If the action copies a choice on another device, the cluster's Unix time of that choice; otherwise 0.
-	OriginalAtMs int64 `protobuf:"varint,6,opt,name=original_at_ms,json=originalAtMs,proto3" json:"originalAtMs,omitempty"`
-	// With original_at_ms: Intent.store_hash of that device for generation 0, or 0 if it has no store.
-	OriginalStoreHash uint64 `protobuf:"fixed64,7,opt,name=original_store_hash,json=originalStoreHash,proto3" json:"originalStoreHash,omitempty"`
+	// In DeviceChoices: a hash of the ID of the device's store.
+	OriginalStoreHash uint64       `protobuf:"fixed64,7,opt,name=original_store_hash,json=originalStoreHash,proto3" json:"originalStoreHash,omitempty"`
+	Origin            ChoiceOrigin `protobuf:"varint,8,opt,name=origin,proto3" json:"origin,omitempty"`
 }
 
 func (x *Action) Reset() {
@@ -323,18 +380,18 @@ func (x *Action) GetChosenAtMs() int64 {
 	return 0
 }
 
-func (x *Action) GetOriginalAtMs() int64 {
-	if x != nil {
-		return x.OriginalAtMs
-	}
-	return 0
-}
-
 func (x *Action) GetOriginalStoreHash() uint64 {
 	if x != nil {
 		return x.OriginalStoreHash
 	}
 	return 0
+}
+
+func (x *Action) GetOrigin() ChoiceOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return ChoiceOrigin_USER
 }
 
 // An unfinished transfer that this peer sends.
@@ -416,12 +473,16 @@ func (m *PeerState) CloneVT() *PeerState {
 	r := new(PeerState)
 	r.FormatVersion = m.FormatVersion
 	r.SessionKnown = m.SessionKnown
+	r.ChoicesGeneration = m.ChoicesGeneration
+	r.ChoicesSequence = m.ChoicesSequence
 	r.Established = m.Established
 	r.SessionVersion = m.SessionVersion
 	r.ClockOriginMs = m.ClockOriginMs
 	r.PictureGeneration = m.PictureGeneration
 	r.ClockCorrectionMs = m.ClockCorrectionMs
+	r.ClockId = m.ClockId
 	r.SessionCreatedAtMs = m.SessionCreatedAtMs
+	r.HasSfu = m.HasSfu
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.AnnouncedPeer = protobuf_go_lite.CloneVTValue(m.AnnouncedPeer)
@@ -431,11 +492,13 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.NodeUrls = protobuf_go_lite.CloneSlice(m.NodeUrls)
 	r.UnreportedFreezes = protobuf_go_lite.CloneVTSlice(m.UnreportedFreezes)
 	r.PictureGap = protobuf_go_lite.CloneVTValue(m.PictureGap)
+	r.PictureEvidence = protobuf_go_lite.CloneVTValue(m.PictureEvidence)
 	r.UnreleasedTransfers = protobuf_go_lite.CloneVTSlice(m.UnreleasedTransfers)
 	r.ReceivedTransfers = protobuf_go_lite.CloneSlice(m.ReceivedTransfers)
 	r.SentTransfers = protobuf_go_lite.CloneSlice(m.SentTransfers)
 	r.CancelledOutgoingTransfers = protobuf_go_lite.CloneSlice(m.CancelledOutgoingTransfers)
 	r.InterruptedFiles = protobuf_go_lite.CloneVTSlice(m.InterruptedFiles)
+	r.ProvisionalTransfers = protobuf_go_lite.CloneSlice(m.ProvisionalTransfers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -456,8 +519,8 @@ func (m *Action) CloneVT() *Action {
 	r.Transfer = m.Transfer
 	r.Generation = m.Generation
 	r.ChosenAtMs = m.ChosenAtMs
-	r.OriginalAtMs = m.OriginalAtMs
 	r.OriginalStoreHash = m.OriginalStoreHash
+	r.Origin = m.Origin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -562,6 +625,24 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.InterruptedFiles, that.InterruptedFiles, func() *OutgoingFile { return &OutgoingFile{} }) {
 		return false
 	}
+	if !protobuf_go_lite.EqualSlice(this.ProvisionalTransfers, that.ProvisionalTransfers) {
+		return false
+	}
+	if this.ChoicesGeneration != that.ChoicesGeneration {
+		return false
+	}
+	if this.ChoicesSequence != that.ChoicesSequence {
+		return false
+	}
+	if this.ClockId != that.ClockId {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.PictureEvidence, that.PictureEvidence) {
+		return false
+	}
+	if this.HasSfu != that.HasSfu {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -593,10 +674,10 @@ func (this *Action) EqualVT(that *Action) bool {
 	if this.ChosenAtMs != that.ChosenAtMs {
 		return false
 	}
-	if this.OriginalAtMs != that.OriginalAtMs {
+	if this.OriginalStoreHash != that.OriginalStoreHash {
 		return false
 	}
-	if this.OriginalStoreHash != that.OriginalStoreHash {
+	if this.Origin != that.Origin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -674,6 +755,56 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasSfu {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasSfu)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.PictureEvidence != nil {
+		size, err := m.PictureEvidence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.ClockId != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.ClockId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x95
+	}
+	if m.ChoicesSequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ChoicesSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ChoicesGeneration != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ChoicesGeneration))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.ProvisionalTransfers) > 0 {
+		for iNdEx := len(m.ProvisionalTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.ProvisionalTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.ProvisionalTransfers)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.InterruptedFiles) > 0 {
 		for iNdEx := len(m.InterruptedFiles) - 1; iNdEx >= 0; iNdEx-- {
@@ -902,15 +1033,15 @@ func (m *Action) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Origin != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Origin))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.OriginalStoreHash != 0 {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.OriginalStoreHash))
 		i--
 		dAtA[i] = 0x39
-	}
-	if m.OriginalAtMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OriginalAtMs))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.ChosenAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ChosenAtMs))
@@ -1074,6 +1205,15 @@ func (m *PeerState) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.ProvisionalTransfers)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ChoicesGeneration)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ChoicesSequence)
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.ClockId)
+	if m.PictureEvidence != nil {
+		l = m.PictureEvidence.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasSfu)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1089,8 +1229,8 @@ func (m *Action) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Transfer)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ChosenAtMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.OriginalAtMs)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.OriginalStoreHash)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Origin)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1481,6 +1621,94 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.ProvisionalTransfers = append(m.ProvisionalTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.ProvisionalTransfers) == 0 {
+					m.ProvisionalTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.ProvisionalTransfers = append(m.ProvisionalTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvisionalTransfers", wireType)
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChoicesGeneration", wireType)
+			}
+			m.ChoicesGeneration = 0
+			m.ChoicesGeneration, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChoicesSequence", wireType)
+			}
+			m.ChoicesSequence = 0
+			m.ChoicesSequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 50:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ClockId = uint32(_v32)
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureEvidence", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.PictureEvidence == nil {
+				m.PictureEvidence = &PictureEvidence{}
+			}
+			if err := m.PictureEvidence.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSfu", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasSfu = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1573,15 +1801,6 @@ func (m *Action) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OriginalAtMs", wireType)
-			}
-			m.OriginalAtMs = 0
-			m.OriginalAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		case 7:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OriginalStoreHash", wireType)
@@ -1593,6 +1812,17 @@ func (m *Action) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.OriginalStoreHash = uint64(_v64)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Origin = ChoiceOrigin(_v)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -13,7 +13,8 @@ type UplinkCost uint8
 const (
 	// CostUnmetered carries everything.
 	CostUnmetered UplinkCost = iota
-	// CostBackup carries what the unmetered uplinks fail to deliver in time, and files only while they carry none.
+	// CostBackup carries what the unmetered uplinks fail to deliver in time, and files only while they carry none
+	// or have fallen from at least 360 to under 180 kbit/s.
 	CostBackup
 	// CostMetered is like CostBackup, but carries files only with the user's permission.
 	CostMetered

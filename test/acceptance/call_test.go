@@ -88,6 +88,14 @@ func startCall(t testing.TB, options callOptions) *call {
 
 // connectCall starts both peers without waiting for them.
 func connectCall(t testing.TB, options callOptions) *call {
+	c := newCall(t, options)
+	c.expert.startInstance()
+	c.field.startInstance()
+	return c
+}
+
+// newCall starts no peer.
+func newCall(t testing.TB, options callOptions) *call {
 	options.cluster = cmp.Or(options.cluster, sharedCluster)
 	options.tokenLifetime = cmp.Or(options.tokenLifetime, time.Hour)
 	if options.newTransport == nil {
@@ -98,8 +106,6 @@ func connectCall(t testing.TB, options callOptions) *call {
 	c.field, c.expert = newPeer(c, scenario.Field), newPeer(c, scenario.Expert)
 	c.startShaper(number)
 	t.Cleanup(c.checkAndStop)
-	c.expert.startInstance()
-	c.field.startInstance()
 	return c
 }
 

@@ -169,15 +169,47 @@ func TestSendSucceedsAlthoughItsStateCannotBeSaved(t *testing.T) {
 	for _, endsSession := range []bool{false, true} {
 		s := newCommandSession(t, sharedCluster)
 		sender := s.startSender(s.writeSource("scan.bin", 1000), fmt.Sprint("--end-session=", endsSession))
-		sender.waitForOutput("saved 0 B")
-		paths, err := filepath.Glob(filepath.Join(s.stateDirectory, ".galewright", "*", "*", "state"))
-		require.NoError(t, err)
-		// No file can be renamed onto a directory.
-		waitUntil(t, "the state is replaced", func() bool { return os.Remove(paths[0]) == nil && os.Mkdir(paths[0], 0o700) == nil })
+		s.blockStateWrites(sender)
 		s.startReceiver()
 		sender.requireExit(0, "sent scan.bin")
 		require.Equal(t, endsSession, inspectSession(t, s.cluster, s.id).State.HasEnded())
 	}
+}
+
+// blockStateWrites waits for the first offer of sender, and returns the path of a directory that replaces its state.
+func (s *commandSession) blockStateWrites(sender *process) string {
+	sender.waitForOutput("saved 0 B")
+	paths, err := filepath.Glob(filepath.Join(s.stateDirectory, ".galewright", "*", "*", "state"))
+	require.NoError(s.t, err)
+	// No file can be renamed onto a directory.
+	waitUntil(s.t, "the state is replaced", func() bool { return os.Remove(paths[0]) == nil && os.Mkdir(paths[0], 0o700) == nil })
+	return paths[0]
+}
+
+func TestSendWithAnUnsavedStateSucceedsOnlyIfARerunDuplicatesNothing(t *testing.T) {
+	t.Parallel()
+	// The records of these files exceed the 8 KiB that a new instance gets.
+	const fileCount = 60
+	s := newCommandSession(t, sharedCluster)
+	paths := make([]string, fileCount)
+	for index := range paths {
+		paths[index] = s.writeSource(fmt.Sprint(index, strings.Repeat("report", 30)), 10)
+	}
+	sender := s.startSender(paths...)
+	statePath := s.blockStateWrites(sender)
+	s.startReceiver()
+	sender.requireExit(0, "warning: client: save state")
+	require.NoError(t, os.Remove(statePath))
+	s.startSender(paths...).requireExit(0, "sent ")
+	require.Len(t, listVisibleFiles(t, s.outputDirectory), fileCount)
+
+	// The keys of files with one name depend on what earlier runs have sent.
+	s = newCommandSession(t, sharedCluster)
+	sender = s.startSender(s.writeReport(0, "first"), s.writeReport(1, "second"))
+	s.blockStateWrites(sender)
+	s.startReceiver()
+	sender.requireExit(1, "may deliver a second copy")
+	require.Len(t, listVisibleFiles(t, s.outputDirectory), 2)
 }
 
 func TestSendOfAnotherFileReportsACancellation(t *testing.T) {

@@ -34,6 +34,6 @@ func TestDevSurvivesAndRestartsKilledNode(t *testing.T) {
 	require.NoError(t, err)
 	waitUntil(t, "the node serves its sessions", func() bool {
 		page, _ := operator.ListAllSessions(t.Context(), nil)
-		return len(page.Sessions) == 2
+		return len(page.Sessions) == 2+3 // The group call has three legs.
 	})
 }

@@ -39,13 +39,14 @@ type instance struct {
 	crashed        bool
 	devices        captureDevices
 
-	statuses eventLog[client.Status]
-	settings eventLog[client.Settings]
-	grants   eventLog[*client.Grant]
-	progress eventLog[client.Progress]
-	audio    eventLog[client.AudioPacket]
-	received eventLog[client.Message]
-	decoded  eventLog[client.FrameHeader]
+	statuses     eventLog[client.Status]
+	settings     eventLog[client.Settings]
+	grants       eventLog[*client.Grant]
+	progress     eventLog[client.Progress]
+	audio        eventLog[client.AudioPacket]
+	received     eventLog[client.Message]
+	decoded      eventLog[client.FrameHeader]
+	decodedBytes atomic.Uint64
 	// decoderMutex blocks the decoder while a test holds it.
 	decoderMutex sync.Mutex
 	// decoderFailure makes the decoder lose its state before the next frame.
@@ -69,7 +70,7 @@ func (p *peer) startInstance() {
 		sockets = c.wrapNetwork(host)
 	}
 	transport := c.newTransport(network.NewAccess(sockets, systemClock), systemClock)
-	transport.RelayTLS = relayTLS
+	transport.RelayTLS = network.NewStaticTLSSource(relayTLS)
 	i := &instance{
 		side: p.side, host: host, setClockPaused: setClockPaused,
 		transportTap: &transportTap{transport: transport},
@@ -120,7 +121,7 @@ type captureDevices struct {
 
 // captureMedia offers video and audio whatever the user has chosen, so that only the client enforces pause and mute.
 func (i *instance) captureMedia(video scenario.Video) {
-	encodeFrame := models.NewEncoder(video)
+	encodeFrame, encodeThumbnail := models.NewEncoder(video), models.NewEncoder(video)
 	capture := client.Capture{Fingerprint: 1}
 	for nextAt := time.Now(); !i.hasEnded(); time.Sleep(time.Until(nextAt)) {
 		interval := time.Duration(cmp.Or(i.devices.frameInterval.Load(), int64(float64(time.Second)/video.FPS)))
@@ -131,6 +132,9 @@ func (i *instance) captureMedia(video scenario.Video) {
 		}
 		if plan, encode := i.PlanCapturedFrame(capture); encode {
 			i.SendFrame(plan, encodeFrame(plan))
+		}
+		if plan, encode := i.PlanThumbnail(); encode {
+			i.SendFrame(plan, encodeThumbnail(plan))
 		}
 		if !i.devices.microphoneSilent.Load() {
 			i.SendAudio([]byte{0xf8, 0xff, 0xfe}, interval) // An Opus packet of silence.
@@ -190,6 +194,7 @@ func (d decoderTap) Decode(frame client.Frame) error {
 	err := d.Decoder.Decode(frame)
 	if err == nil {
 		d.instance.decoded.record(frame.FrameHeader)
+		d.instance.decodedBytes.Add(uint64(len(frame.Payload)))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -23,9 +24,12 @@ import (
 
 // restorableCall is a session without video, on an in-process node that a test can replace.
 type restorableCall struct {
-	t             *testing.T
-	id            string
-	cluster       atomic.Pointer[signalingtest.Cluster]
+	t       *testing.T
+	id      string
+	cluster atomic.Pointer[signalingtest.Cluster]
+	nodeURL atomic.Pointer[string]
+	// isForced sets AssumeDiskIntact in each later start of a node.
+	isForced      bool
 	field, expert *storedPeer
 }
 
@@ -37,6 +41,8 @@ type storedPeer struct {
 	directory  string
 	tap        *dialerTap
 	progresses eventLog[client.Progress]
+	// fixedToken, if not empty, replaces the fresh tokens of the next instances.
+	fixedToken string
 	// handleProgress, if set, precedes the record of each report.
 	handleProgress func(client.Progress)
 }
@@ -64,7 +70,11 @@ func (c *restorableCall) takeBackup() []byte {
 // replaceCluster creates another session if backup is nil, so that no restore can follow.
 func (c *restorableCall) replaceCluster(backup []byte) {
 	previous := c.cluster.Load()
-	next := signalingtest.Start(c.t, 1, func(config *signaling.Config) {
+	startNode := func(config signaling.Config) (*signaling.Node, error) {
+		config.AssumeDiskIntact = c.isForced
+		return signaling.Start(config)
+	}
+	next := signalingtest.StartWith(c.t, startNode, 1, func(config *signaling.Config) {
 		if config.ShardCount = 1; previous != nil {
 			config.Keys = previous.Keys
 		}
@@ -81,11 +91,12 @@ func (c *restorableCall) replaceCluster(backup []byte) {
 		require.NoError(c.t, previous.GetNode(1).Close())
 	}
 	c.cluster.Store(next)
+	c.nodeURL.Store(new(next.GetURL(1)))
 }
 
 // DialSocket acts as a DNS name that follows the cluster.
 func (c *restorableCall) DialSocket(ctx context.Context, _ string, local netip.Addr) (client.Socket, error) {
-	return client.NewWebSocketDialer(nil, nil).DialSocket(ctx, c.cluster.Load().GetURL(1), local)
+	return client.NewWebSocketDialer(nil, nil).DialSocket(ctx, *c.nodeURL.Load(), local)
 }
 
 func (c *restorableCall) addDevice(role token.Role) *storedPeer {
@@ -97,8 +108,11 @@ func (c *restorableCall) addDevice(role token.Role) *storedPeer {
 func (p *storedPeer) startInstance() {
 	t, cluster := p.call.t, p.call.cluster.Load()
 	p.tap = &dialerTap{dialer: p.call}
+	fixedToken := p.fixedToken
 	session, err := client.Connect(t.Context(), client.Config{
-		URLs: []string{cluster.GetURL(1)}, Token: client.StaticToken(cluster.IssueToken(p.call.id, p.role, time.Now())),
+		URLs: []string{cluster.GetURL(1)}, Token: func(context.Context) (string, error) {
+			return cmp.Or(fixedToken, cluster.IssueToken(p.call.id, p.role, time.Now())), nil
+		},
 		Store: client.NewDirectoryStore(p.directory), Video: client.VideoConfig{Disabled: true}, Dialer: p.tap,
 		Events: client.Events{TransferProgressed: func(progress client.Progress) {
 			if p.handleProgress != nil {
@@ -282,13 +296,16 @@ func TestPublishedFileIsCompletedWithoutTheLastCommit(t *testing.T) {
 	}
 }
 
-func TestVerifiedFileIsPublishedWhenRegistryIsLost(t *testing.T) {
+func TestVerifiedFileIsWithheldWhenRegistryIsLost(t *testing.T) {
 	t.Parallel()
 	runOnRestarts(t, func(c *restorableCall, interruptPeers func(func())) {
 		id := c.sendUntil(wire.TransferState_TRANSFER_FINALIZING, c.writeSource("scan.bin", smallFileSize))
 		interruptPeers(func() { c.replaceCluster(nil) })
 		c.waitForLastingEnd(client.ReasonExpired)
-		c.requireDelivery(id, "scan.bin", smallFileSize)
+		require.Equal(c.t, []client.TransferState{client.TransferFailed}, c.expert.listOutcomes(id))
+		require.Empty(c.t, listVisibleFiles(c.t, c.expert.directory))
+		location := filepath.Join(c.expert.directory, ".galewright", "withheld", id.String(), "scan.bin")
+		requireContent(c.t, models.NewContent(fmt.Sprint("scan.bin", smallFileSize), smallFileSize), location)
 		require.Contains(c.t, c.field.progresses.getLast().Failure, "either complete or absent")
 	})
 }

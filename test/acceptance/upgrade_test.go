@@ -16,7 +16,8 @@ import (
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
-// testdata/upgrade/generate.go describes the stores.
+// testdata/upgrade/generate.go describes the stores. A store of cea17701 knows when its session was created, so it
+// resumes only with its own registry. The rolling upgrade in test/deployment covers that.
 func TestStoresOfPreviousReleaseResume(t *testing.T) {
 	t.Parallel()
 	for _, release := range []string{"c525ea2", "a457f88", "bfc521f"} {

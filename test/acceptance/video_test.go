@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/client"
+	models "github.com/galewright/galewright/internal/harness/loadtest/peer"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -58,6 +59,23 @@ func TestFirstKeyframeAndItsRequestLost(t *testing.T) {
 		c.waitForFrames(15)
 		c.waitForStatus(client.Healthy)
 		c.requireAtMostWait(epoch)
+	})
+}
+
+func TestThumbnailsReplaceFramesThatDoNotArrive(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, options callOptions) {
+		options.prepareInstance = func(i *instance, config *client.Config) {
+			config.ThumbnailDecoder = decoderTap{models.NewDecoder(), i}
+		}
+		c := startCall(t, options)
+		for _, isDropping := range []bool{true, false} {
+			c.expert.arrivalFilter.setRule(func(a arrival) bool { return isDropping && a.hasVideo() })
+			waitUntil(t, "the picture and both statuses follow", func() bool {
+				return c.expert.decoded.getLast().Thumbnail == isDropping &&
+					c.expert.GetStatus().Thumbnail == isDropping && c.field.GetStatus().Thumbnail == isDropping
+			})
+		}
+		c.waitForStatus(client.Healthy)
 	})
 }
 

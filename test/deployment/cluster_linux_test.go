@@ -92,6 +92,10 @@ func (c *cluster) generateFiles() {
 signaling: {settings: {data-dir: data, insecure-clients: %t}, nodes: [%s]}
 relay: {settings: {trusted-network: 10.0.0.0/8}, nodes: [%s]}
 `, c.proxyURL != "", entries["signaling"], entries["relay"])
+	// An earlier release refuses this key.
+	if entries["sfu"] != "" {
+		content += "sfu: {nodes: [" + entries["sfu"] + "]}\n"
+	}
 	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, "cluster.yaml"), []byte(content), 0o600))
 	c.runCommand("generate", "cluster.yaml")
 	c.distributeFiles()
@@ -133,7 +137,7 @@ func (n *node) getConfigPath() string { return filepath.Join(n.directory, "confi
 func (n *node) getLogPath() string    { return filepath.Join(n.directory, "log") }
 
 func (n *node) getAdminURL() string {
-	return "https://" + n.host + map[string]string{"signaling": ":7403", "relay": ":7404"}[n.kind]
+	return "https://" + n.host + map[string]string{"signaling": ":7403", "relay": ":7404", "sfu": ":7406"}[n.kind]
 }
 
 func (n *node) readLog() string {

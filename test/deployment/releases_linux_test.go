@@ -21,24 +21,26 @@ type release string
 
 const (
 	currentRelease  release = "."
-	previousRelease release = "bfc521f"
+	previousRelease release = "cea17701"
+	thirdRelease    release = "bfc521f"
 	secondRelease   release = "a457f88"
 	firstRelease    release = "c525ea2"
 	// buildFailureName holds the output of a failed build, so that only the upgrade tests fail.
 	buildFailureName = "build-failure.txt"
 )
 
+var earlierReleases = []release{firstRelease, secondRelease, thirdRelease, previousRelease}
+
 var programDirectory = filepath.Dir(os.Getenv(binaryVariable))
 
 // buildUpgradePrograms adds upgradepeer and the earlier releases to directory. It may need the network.
 func buildUpgradePrograms(directory string) {
 	const script = "../../scripts/build-previous-release.sh"
-	for _, command := range []*exec.Cmd{
-		exec.Command("go", "build", "-o", directory, "./upgradepeer"),
-		exec.Command(script, filepath.Join(directory, string(previousRelease)), string(previousRelease)),
-		exec.Command(script, filepath.Join(directory, string(secondRelease)), string(secondRelease)),
-		exec.Command(script, filepath.Join(directory, string(firstRelease)), string(firstRelease)),
-	} {
+	commands := []*exec.Cmd{exec.Command("go", "build", "-o", directory, "./upgradepeer")}
+	for _, r := range earlierReleases {
+		commands = append(commands, exec.Command(script, filepath.Join(directory, string(r)), string(r)))
+	}
+	for _, command := range commands {
 		if output, err := command.CombinedOutput(); err != nil {
 			// Without this file, the test fails on the missing program.
 			_ = os.WriteFile(filepath.Join(directory, buildFailureName), fmt.Appendln(output, err), 0o600)
@@ -113,6 +115,8 @@ func TestUpgradeFromFirstReleaseIsRefusedUntilAllNodesStop(t *testing.T) {
 
 func TestUpgradeRestoresBackupOfPreviousRelease(t *testing.T) { checkRestore(t, previousRelease) }
 
+func TestUpgradeRestoresBackupOfThirdRelease(t *testing.T) { checkRestore(t, thirdRelease) }
+
 func TestUpgradeRestoresBackupOfSecondRelease(t *testing.T) { checkRestore(t, secondRelease) }
 
 func checkRestore(t *testing.T, earlier release) {
@@ -135,7 +139,7 @@ func checkRestore(t *testing.T, earlier release) {
 
 func TestUpgradeKeepsScenariosOfEarlierReleases(t *testing.T) {
 	selectRelease(t, currentRelease)
-	for _, r := range []release{firstRelease, secondRelease, previousRelease} {
+	for _, r := range earlierReleases {
 		paths, err := filepath.Glob(r.getPath("scenarios/*.yaml"))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)

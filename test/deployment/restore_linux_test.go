@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,6 +29,19 @@ func TestMinorityOfDisksRestartsCluster(t *testing.T) {
 	}
 	c.requireSession("kept")
 	verifyUninterrupted(t, c.startCalls("after", 2))
+}
+
+func TestForcedStartDoesNotAwaitALostNode(t *testing.T) {
+	c := startCluster(t)
+	c.createSession("kept")
+	nodes := c.nodes[:*signalingCount]
+	for index, n := range nodes {
+		if n.killProcess(); index >= 2 {
+			require.NoError(t, os.RemoveAll(filepath.Join(n.directory, "data")))
+		}
+	}
+	startTogether(nodes[:len(nodes)-1], "--assume-disk-intact", "--lost-node", fmt.Sprint(len(nodes)))
+	c.requireSession("kept")
 }
 
 func startTogether(nodes []*node, flags ...string) {

@@ -26,8 +26,10 @@ import (
 const largeFileSize = 4 << 20
 
 func TestUpgradeFromPreviousReleaseStallsNoCall(t *testing.T) {
-	checkRollingUpgrade(t, previousRelease, 3)
+	checkRollingUpgrade(t, previousRelease, 4)
 }
+
+func TestUpgradeFromThirdReleaseStallsNoCall(t *testing.T) { checkRollingUpgrade(t, thirdRelease, 3) }
 
 func TestUpgradeFromSecondReleaseStallsNoCall(t *testing.T) { checkRollingUpgrade(t, secondRelease, 2) }
 
@@ -137,12 +139,17 @@ type peerProcess struct {
 }
 
 func (c *cluster) startPeerProcess(callIndex int, role string, r release, isRelayed bool) *peerProcess {
+	id := fmt.Sprint("call-", callIndex)
+	issued, err := c.operator.Load().api.CreateToken(c.t.Context(), id, api.TokenRequest{Role: role})
+	require.NoError(c.t, err)
+	return c.startPeerWithToken(callIndex, role, r, isRelayed, issued)
+}
+
+func (c *cluster) startPeerWithToken(callIndex int, role string, r release, isRelayed bool, issued api.Token) *peerProcess {
 	id, local, remote := fmt.Sprint("call-", callIndex), "10.2.0.1", "10.3.0.1"
 	if role == "expert" {
 		local, remote = remote, local
 	}
-	issued, err := c.operator.Load().api.CreateToken(c.t.Context(), id, api.TokenRequest{Role: role})
-	require.NoError(c.t, err)
 	p := &peerProcess{
 		name: fmt.Sprint(id, " ", role, " of ", r), release: r, isExpert: role == "expert",
 		directory: c.t.TempDir(), caPath: filepath.Join(c.directory, "operator", "ca.pem"), expectedPath: "DIRECT",

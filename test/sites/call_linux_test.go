@@ -34,6 +34,11 @@ type peer struct {
 // newUnlinkedCall returns a call whose machines have no uplinks.
 func newUnlinkedCall(t *testing.T, nodes *cluster) *call {
 	runInParallel(t)
+	return newSerialCall(t, nodes)
+}
+
+// newSerialCall is newUnlinkedCall for a subtest that must not run beside the others.
+func newSerialCall(t *testing.T, nodes *cluster) *call {
 	nodes.requireStarted(t)
 	c := &call{t: t, field: &peer{machine: newMachine(t)}, expert: &peer{machine: newMachine(t)}}
 	for role, p := range map[string]*peer{"field": c.field, "expert": c.expert} {

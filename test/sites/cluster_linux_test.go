@@ -4,11 +4,13 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -71,28 +73,45 @@ func (c *cluster) requireStarted(t *testing.T) {
 
 // restartNode kills the node's process, if it has one, and starts another with flags.
 func (c *cluster) restartNode(t *testing.T, name string, flags ...string) {
+	c.stopNode(name)
+	c.startNode(t, name, exec.Command(binaryPath), flags)
+}
+
+func (c *cluster) stopNode(name string) {
 	if previous := c.processes[name]; previous != nil {
 		_, _ = previous.Process.Kill(), previous.Wait() // Both report only the expected exit.
 	}
+}
+
+// startNode appends the node's arguments to command, whose last one is binaryPath.
+func (c *cluster) startNode(t *testing.T, name string, command *exec.Cmd, flags []string) {
 	kind, _, _ := strings.Cut(name, "-")
-	arguments := []string{kind, "--config", c.getPath("nodes/" + name + "/config.yaml"), "--log-level", "error"}
-	node := exec.Command(binaryPath, append(arguments, flags...)...)
-	node.Stderr = os.Stderr
-	require.NoError(t, node.Start())
-	c.processes[name] = node
+	command.Args = slices.Concat(command.Args, []string{kind, "--config", c.getPath("nodes/" + name + "/config.yaml"), "--log-level", "error"}, flags)
+	command.Stderr = os.Stderr
+	require.NoError(t, command.Start())
+	c.processes[name] = command
 }
 
 func (c *cluster) waitUntilReady(t *testing.T) {
+	for name := range c.adminAddresses {
+		waitUntil(t, time.Minute, name+" is ready", func() bool { return c.checkReadiness(t, name) == nil })
+	}
+}
+
+// checkReadiness returns the cause for which the node called name is not ready.
+func (c *cluster) checkReadiness(t *testing.T, name string) error {
 	authorities, err := keys.ReadAuthorities(c.getPath("operator/ca.pem"))
 	require.NoError(t, err)
-	tlsConfig := &tls.Config{RootCAs: authorities.BuildPool()}
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
-	for name, address := range c.adminAddresses {
-		waitUntil(t, time.Minute, name+" is ready", func() bool {
-			response, err := client.Get("https://" + address + "/readyz")
-			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-		})
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities.BuildPool()}, DisableKeepAlives: true}
+	response, err := (&http.Client{Transport: transport}).Get("https://" + c.adminAddresses[name] + "/readyz")
+	if err != nil {
+		return err
 	}
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status %d: %s", response.StatusCode, body)
+	}
+	return nil
 }
 
 // generateFiles returns the admin address of each node, by the name of its directory.

@@ -47,6 +47,18 @@ func TestDoctorDescribesTheNetwork(t *testing.T) {
 			uplink: uplinkOptions{firewall: allowSignaling + "drop;"}, expectedExitCode: 1,
 			expected: []string{"allow outbound TCP to r1.c1.example.test:443"},
 		},
+		"only TURN's UDP port": {
+			uplink:   uplinkOptions{firewall: allowSignaling + "udp dport 3478 accept; drop;"},
+			expected: []string{"relay udp 11.0.1.11:3478 ok", "relay tls r1.c1.example.test:443 FAILED"},
+		},
+		"only STUN": {
+			uplink: uplinkOptions{firewall: allowSignaling + "udp dport 3478 @th,96,32 0x2112a442 accept; drop;"}, expectedExitCode: 1,
+			expected: []string{"a call's packets do not pass", "allow outbound UDP to 11.0.1.11:3478"},
+		},
+		"only small UDP packets": {
+			uplink: uplinkOptions{firewall: allowSignaling + "udp dport 3478 meta length < 400 accept; drop;"}, expectedExitCode: 1,
+			expected: []string{"a call's packets do not pass"},
+		},
 		"proxy": {
 			uplink: uplinkOptions{firewall: onlyProxy}, environment: "HTTPS_PROXY=" + proxyURL,
 			expected: []string{"relay tls r1.c1.example.test:443 ok", "through proxy", "status 403"},
@@ -71,6 +83,7 @@ func TestDoctorDescribesTheNetwork(t *testing.T) {
 			field.addUplink(test.uplink)
 			field.environment = append(field.environment, strings.Fields(test.environment)...)
 			report := field.runDoctor(test.expectedExitCode)
+			require.NotContains(t, report, "offers no test")
 			for _, expected := range test.expected {
 				require.Contains(t, report, expected)
 			}

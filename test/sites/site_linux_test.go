@@ -119,8 +119,17 @@ type uplink struct {
 	address, gateway string
 }
 
+// takeUplinkNumber skips the subnets 192.168.42.0/24 and 192.168.43.0/24, by which the SDK recognizes a phone.
+func takeUplinkNumber() int32 {
+	number := 1 + uplinkCount.Add(1)%250
+	if number == 42 || number == 43 {
+		return takeUplinkNumber()
+	}
+	return number
+}
+
 func (m *machine) addUplink(options uplinkOptions) *uplink {
-	number, rate := 1+uplinkCount.Add(1)%250, cmp.Or(options.rate, 10_000_000)
+	number, rate := takeUplinkNumber(), cmp.Or(options.rate, 10_000_000)
 	u := &uplink{
 		number:  number,
 		router:  newNamespace(m.t),

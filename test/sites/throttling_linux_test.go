@@ -43,5 +43,5 @@ func TestStatusAndDoctorNameAFirewallThatPassesOnlySTUN(t *testing.T) {
 	waitUntil(t, 2*recoveryTimeout, "the status names the firewall", func() bool {
 		return strings.Contains(c.field.getState().Status.Detail, "STUN is answered but data is not")
 	})
-	require.Contains(t, c.field.runDoctor(0), "allow outbound TCP to r1.c1.example.test:443")
+	require.Contains(t, c.field.runDoctor(1), "allow outbound TCP to r1.c1.example.test:443")
 }

@@ -1,5 +1,5 @@
-import type { Session } from "../src/index.js";
-import { Batch, isFinished, type BatchEntry } from "./batch.js";
+import type { Message, Session } from "../src/index.js";
+import { Batch, isFinished, type BatchEntry, type UnofferedCounts } from "./batch.js";
 import { cacheRecord, loadRecord, restoreRecord, updateRecord } from "./call-records.js";
 import { createElement, findElement } from "./dom.js";
 import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
@@ -12,6 +12,13 @@ import { throttleRendering } from "./throttle.js";
 const RENDER_DELAY_MS = 200;
 /** How long a result stays over the picture. One with a failure stays until it is clicked. */
 const RESULT_DURATION_MS = 20_000;
+/** The sender's page announces its unoffered files as "PENDING,FAILED", or with an empty text that it has no batch. */
+const UNOFFERED_TOPIC = "unoffered-files";
+
+function parseUnoffered(text: string): UnofferedCounts | undefined {
+  const match = /^(\d{1,9}),(\d{1,9})$/.exec(text);
+  return match ? { pending: Number(match[1]), failed: Number(match[2]) } : undefined;
+}
 
 function getRecordName(isOutgoing: boolean): string {
   return isOutgoing ? "outgoing-batch" : "incoming-batch";
@@ -34,6 +41,7 @@ export class BatchView {
   private readonly recordName: string;
   private readonly row: HTMLElement = createFileRow({});
   private readonly toast: HTMLElement = createElement("button", "");
+  private announcement: string | undefined;
   private isRenderDue: boolean = false;
   private toastTimer: ReturnType<typeof setTimeout> | undefined;
 
@@ -59,17 +67,12 @@ export class BatchView {
     addEventListener("pagehide", (): void => {
       if (this.isRenderDue) this.saveBatch();
     });
+    if (isOutgoing) this.scheduleRendering();
+    else session.on("message", (message: Message): void => this.handleMessage(message));
   }
 
   setEntry(entry: BatchEntry): void {
-    if (!this.batch.setEntry(entry, performance.now()) || this.isRenderDue) return;
-    this.isRenderDue = true;
-    setTimeout((): void => {
-      this.isRenderDue = false;
-      this.saveBatch();
-      this.renderRow();
-      this.renderToast();
-    }, RENDER_DELAY_MS);
+    if (this.batch.setEntry(entry, performance.now())) this.scheduleRendering();
   }
 
   deleteEntry(id: string): void {
@@ -84,6 +87,8 @@ export class BatchView {
   /** Progress is not made durable, because the SDK reports it again. Of the outcomes, it repeats only the newest. */
   saveBatch(): void {
     const entries = this.batch.listEntries();
+    // The record still lists the files that the SDK has yet to report.
+    if (entries.length === 0) return;
     // Only a batch of one file shows a name.
     const omitName = (entry: BatchEntry): BatchEntry => ({ ...entry, name: entries.length > 1 ? "" : entry.name });
     const stored = entries.map(omitName);
@@ -92,6 +97,31 @@ export class BatchView {
     if (summary === this.durableSummary) cacheRecord(this.session, this.recordName, stored);
     else updateRecord(this.session, this.recordName, (): BatchEntry[] => stored).catch(console.warn);
     this.durableSummary = summary;
+  }
+
+  private handleMessage({ topic, text }: Message): void {
+    const isChanged = topic === UNOFFERED_TOPIC && this.batch.setUnoffered(parseUnoffered(text), performance.now());
+    if (isChanged) this.scheduleRendering();
+  }
+
+  private announceUnoffered(): void {
+    const counts = this.batch.countUnoffered();
+    const text = counts ? `${counts.pending},${counts.failed}` : "";
+    if (text === this.announcement) return;
+    this.announcement = text;
+    this.session.sendMessage(UNOFFERED_TOPIC, text, { latestValue: true }).catch(console.warn);
+  }
+
+  private scheduleRendering(): void {
+    if (this.isRenderDue) return;
+    this.isRenderDue = true;
+    setTimeout((): void => {
+      this.isRenderDue = false;
+      if (this.isOutgoing) this.announceUnoffered();
+      this.saveBatch();
+      this.renderRow();
+      this.renderToast();
+    }, RENDER_DELAY_MS);
   }
 
   private listUnfinishedIds(): string[] {
@@ -130,7 +160,7 @@ export class BatchView {
 
   private renderRow(): void {
     const { counts, size, savedBytes } = this.batch.computeTotals();
-    this.row.hidden = counts.all < 2;
+    this.row.hidden = counts.all + counts.pending < 2;
     this.row.dataset.state = counts.failed > 0 ? "failed" : "";
     const progress = { max: size || 1, value: savedBytes, hidden: counts.unfinished === 0 };
     Object.assign(findElement("progress", this.row), progress);
@@ -138,11 +168,11 @@ export class BatchView {
   }
 
   private renderToast(): void {
-    const { all, failed, unfinished } = this.batch.computeTotals().counts;
+    const { all, failed, unfinished, pending } = this.batch.computeTotals().counts;
     const textContent = this.batch.describeProgress(this.isOutgoing);
     Object.assign(this.toast, { textContent, hidden: all === 0, className: failed > 0 ? "danger" : "" });
     clearTimeout(this.toastTimer);
-    if (failed + unfinished > 0) return;
+    if (failed + unfinished + pending > 0) return;
     this.toastTimer = setTimeout((): void => void (this.toast.hidden = true), RESULT_DURATION_MS);
   }
 }

@@ -4,6 +4,7 @@ import { connect, type Session } from "../src/index.js";
 import * as sdk from "../src/index.js";
 import { sleep } from "../src/loading.js";
 import { restoreBatches } from "./batch-view.js";
+import { showCallFiles } from "./call-files-view.js";
 import { deleteExpiredRecords } from "./call-records.js";
 import { ChatLog } from "./chat-log.js";
 import { showChat } from "./chat-view.js";
@@ -15,15 +16,17 @@ import { setText, showError } from "./dom.js";
 import { showLimitations } from "./limitations-view.js";
 import { findLinkProblem, parseLink, type Link } from "./link.js";
 import { showPanel } from "./panel-view.js";
+import { showParticipants } from "./participants-view.js";
 import { showPointers } from "./pointer-view.js";
 import { describeStartError, LINK_PROBLEMS, ROLE_NAMES } from "./status-texts.js";
 import { showNoCall, showStatus } from "./status-view.js";
 import { StoredView } from "./stored-view.js";
 import { announceRefusal, waitUntilOpenedByUser, waitUntilVisible, watchRefusals } from "./tab-takeover.js";
+import { showTracks } from "./tracks-view.js";
 import { TransferView } from "./transfer-view.js";
 
 const ONLINE_POLL_INTERVAL_MS = 2000;
-const MIN_API_LEVEL = 1;
+const MIN_API_LEVEL = 4;
 const ONLINE_POLL_TIMEOUT_MS = 15_000;
 const MIN_RELOAD_INTERVAL_MS = 5000;
 
@@ -50,7 +53,7 @@ function showLoadProgress(ratio: number): void {
 /** On a slow link, the service worker can answer with the previous release's copy of some files. */
 function checkAssetVersions(): void {
   const apiLevel = (sdk as Partial<typeof sdk>).API_LEVEL ?? 0;
-  if (apiLevel < MIN_API_LEVEL || !document.querySelector("#question"))
+  if (apiLevel < MIN_API_LEVEL || !document.querySelector("#choice-notice"))
     throw new Error("cannot load the files of one release");
 }
 
@@ -76,7 +79,10 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   storedView.setCurrentCall(session);
   const devices = showDevices(session, new TransferView(session, storedView));
   showStatus(session, devices);
+  showParticipants(session);
+  showCallFiles(session, link);
   showPointers(session);
+  showTracks(session, devices);
   showChat(session, chatLog);
   playRemoteStream(session);
 }
@@ -108,7 +114,7 @@ async function openLink(link: Link): Promise<void> {
     const problem = String(error).includes("JSON Web Token") ? "damaged" : await findLinkProblem(link);
     showNoCall(...(problem ? LINK_PROBLEMS[problem] : describeStartError(error)));
     setText("#detail", String(error));
-    if (!problem) void reloadWhenOnline(/cannot load|storage is unreadable/.test(String(error)));
+    if (!problem) void reloadWhenOnline(String(error).includes("cannot load"));
   }
   // Unfinished files of this call are no longer those of a closed one.
   storedView.scheduleRefresh();
@@ -121,7 +127,7 @@ async function switchLink({ oldURL }: HashChangeEvent): Promise<void> {
     location.reload();
     return;
   }
-  history.replaceState(null, "", oldURL);
+  history.replaceState(history.state, "", oldURL);
   showError(`${LINK_PROBLEMS[problem].join(". ")} The call that was open continues.`, `link status ${problem}`);
 }
 

@@ -11,6 +11,10 @@ export interface ChatEntry {
   id: string;
   text: string;
   state: "received" | "pending" | "delivered";
+  /** The name of the participant who wrote a received message in a group call. */
+  senderName?: string | undefined;
+  /** The user has not yet reacted to this received message. */
+  isUnread?: boolean;
   /** Orders the entries, and is close to milliseconds since 1970. Earlier releases did not store it. */
   addedAt?: number;
 }

@@ -4,9 +4,11 @@
 // The SDK's queue can also continue after messages that a crashed page had not stored. So an ID is "UUID/PREDECESSOR" if
 // an earlier message lacked its receipt, and the receiver drops a message until it has that predecessor.
 
-import type { Attempt, Message, Session, Status } from "../src/index.js";
+import type { Attempt, Message, Session } from "../src/index.js";
 import type { ChatEntry, ChatLog } from "./chat-log.js";
 import { createElement, findElement, setEnabled, setText } from "./dom.js";
+import { findSenderName } from "./participants-view.js";
+import { isInCall } from "./status-texts.js";
 
 const MESSAGE_TOPIC = "chat";
 const RECEIPT_TOPIC = "chat-receipt";
@@ -14,9 +16,11 @@ const RECEIPT_TOPIC = "chat-receipt";
 const DELIVERED_TOPIC = "chat-delivered";
 /** In bytes of UTF-8. With its ID, a text of this size fits one message of the SDK. */
 const MAX_TEXT_SIZE = 16_000;
-/** How long a phone shows a new message over the picture. */
+/** How long a phone shows the user's own message over the picture. */
 const RECENT_DURATION_MS = 20_000;
 const RETRY_INTERVAL_MS = 1000;
+/** How many of the user's own messages a new SFU gets again. */
+const REPEATED_COUNT = 100;
 const STORAGE_NOTICE = "This browser's storage is full, so closing the browser can lose new messages.";
 
 function parseId(id: string): { uuid: string; predecessor: string | undefined } {
@@ -54,13 +58,32 @@ class Chat {
     void this.queueEntries();
   }
 
+  /** Marks the unread messages whose rows match `isRead`. */
+  markRead(isRead: (row: HTMLElement) => boolean): void {
+    const read = [...this.log.entries.values()].filter(
+      (entry: ChatEntry): boolean => entry.isUnread === true && isRead(this.renderEntry(entry)),
+    );
+    for (const entry of read.map((unread: ChatEntry): ChatEntry => ({ ...unread, isUnread: false }))) {
+      this.log.setEntry(entry);
+      this.renderEntry(entry);
+    }
+    if (read.length > 0) void this.saveLog();
+  }
+
   resendPending(): void {
     // The SDK may be accepting the first entry.
     this.unqueued.splice(1, Infinity, ...this.log.listPending());
     void this.queueEntries();
   }
 
-  handleMessage({ topic, text }: Message): void {
+  /** A new SFU has no history for late joiners, and its predecessor may have reached only some of the others. */
+  resendRecent(): void {
+    const own = [...this.log.entries.values()].filter(({ state }: ChatEntry): boolean => state !== "received");
+    this.unqueued.push(...own.slice(-REPEATED_COUNT));
+    void this.queueEntries();
+  }
+
+  handleMessage({ topic, text, sender }: Message): void {
     const [id = ""] = text.split(" ", 1);
     const known = this.log.entries.get(id);
     if (topic === RECEIPT_TOPIC && known?.state === "pending") this.setEntry({ ...known, state: "delivered" });
@@ -69,8 +92,9 @@ class Chat {
     if (topic !== MESSAGE_TOPIC || (!known && predecessor && !this.knownUuids.has(predecessor))) return;
     this.knownUuids.add(uuid);
     this.unconfirmedIds.add(id);
+    const senderName = findSenderName(this.session, sender);
     if (known) void this.saveLog();
-    else this.setEntry({ id, text: text.slice(id.length + 1), state: "received" });
+    else this.setEntry({ id, text: text.slice(id.length + 1), state: "received", senderName, isUnread: true });
   }
 
   private async saveLog(): Promise<void> {
@@ -114,15 +138,17 @@ class Chat {
     this.log.setEntry(entry);
     void this.saveLog();
     const row = this.renderEntry(entry);
-    row.toggleAttribute("data-recent", true);
+    row.toggleAttribute("data-recent", entry.state !== "received");
     setTimeout((): void => row.removeAttribute("data-recent"), RECENT_DURATION_MS);
     this.list.scrollTop = this.list.scrollHeight;
   }
 
-  private renderEntry({ id, text, state }: ChatEntry): HTMLElement {
+  private renderEntry({ id, text, state, senderName, isUnread = false }: ChatEntry): HTMLElement {
     const row = this.rows.get(id) ?? this.list.appendChild(createElement("li", text));
     this.rows.set(id, row);
     row.className = state;
+    if (senderName) row.dataset.sender = senderName;
+    row.toggleAttribute("data-unread", isUnread);
     return row;
   }
 }
@@ -137,7 +163,11 @@ function submitText(chat: Chat, input: HTMLTextAreaElement): void {
   }
   setText("#chat-notice", "");
   input.value = "";
-  if (text) chat.sendText(text);
+  if (!text) return;
+  // An answer covers the messages that have not been scrolled out.
+  const { top } = findElement("#messages").getBoundingClientRect();
+  chat.markRead((row: HTMLElement): boolean => row.getBoundingClientRect().top >= top);
+  chat.sendText(text);
 }
 
 export function showChat(session: Session, log: ChatLog): void {
@@ -147,6 +177,7 @@ export function showChat(session: Session, log: ChatLog): void {
   const scrollToEnd = (): void => void (list.scrollTop = list.scrollHeight);
   scrollToEnd();
   input.onfocus = scrollToEnd;
+  list.onclick = ({ target }: MouseEvent): void => chat.markRead((row: HTMLElement): boolean => row === target);
   input.onkeydown = (event: KeyboardEvent): void => {
     if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
     event.preventDefault();
@@ -157,10 +188,20 @@ export function showChat(session: Session, log: ChatLog): void {
     submitText(chat, input);
   };
   session.on("message", (message: Message): void => chat.handleMessage(message));
-  let resentEpoch = 0;
-  session.on("attempt", ({ epoch }: Attempt): void => {
+  let [resentEpoch, hasRejoined] = [0, false];
+  // A switch between the legs of a group call is reported as a rejoin too.
+  const resendInGroup = (): void => {
+    if (!hasRejoined || session.participants.length === 0) return;
+    hasRejoined = false;
+    chat.resendRecent();
+  };
+  session.on("participants", resendInGroup);
+  session.on("attempt", ({ epoch, step }: Attempt): void => {
+    hasRejoined ||= epoch > resentEpoch && step === "rejoin";
     if (epoch > resentEpoch) chat.resendPending();
     resentEpoch = epoch;
+    resendInGroup();
   });
-  session.on("status", ({ status }: Status): void => setEnabled("#chat-controls", status !== "ended"));
+  for (const name of ["status", "settings"] as const)
+    session.on(name, (): void => setEnabled("#chat-controls", isInCall(session)));
 }

@@ -1,11 +1,28 @@
-import type { Session, Settings, Status } from "../src/index.js";
+import type { Session, Settings } from "../src/index.js";
+import { hasStorage } from "./call-files-view.js";
+import { describeImposedStops, describeOtherDevice } from "./choice-texts.js";
 import { findElement, handleClick, setEnabled, setText } from "./dom.js";
 import { askQuestion } from "./question.js";
-import { describeActionError, getOtherName } from "./status-texts.js";
+import { describeActionError, getOtherName, hasSfu, isInCall } from "./status-texts.js";
+
+function selectLeaveQuestion(session: Session): string {
+  if (hasStorage()) return "Leave the call? The others continue. Your files finish uploading if this page stays open.";
+  return hasSfu(session)
+    ? "Leave the call? The others continue, and this link stops working."
+    : "End the call for both sides? Unfinished files will not be delivered.";
+}
 
 export function showControls(session: Session): void {
-  session.on("status", ({ status }: Status): void => setEnabled("#controls", status !== "ended"));
-  session.on("settings", ({ local, remote }: Settings): void => {
+  const updateControls = (): void => {
+    setEnabled("#controls", isInCall(session));
+    findElement("#choice-notice").hidden = !isInCall(session);
+  };
+  session.on("status", updateControls);
+  session.on("settings", (settings: Settings): void => {
+    updateControls();
+    const { local, remote } = settings;
+    setText("#choice-notice", describeImposedStops(settings));
+    setText("#other-device-notice", describeOtherDevice(settings));
     Object.assign(findElement("#mute"), {
       textContent: local.muted ? "Unmute" : "Mute",
       className: local.muted ? "primary" : "",
@@ -20,8 +37,7 @@ export function showControls(session: Session): void {
     "#mute": (): Promise<void> => session.setMuted(!session.settings.local.muted),
     "#pause": (): Promise<void> => session.setVideoPaused(!session.settings.local.videoPaused),
     "#leave": async (): Promise<void> => {
-      if (await askQuestion("End the call for both sides? Unfinished files will not be delivered."))
-        await session.leave();
+      if (await askQuestion(selectLeaveQuestion(session))) await session.leave();
     },
   };
   for (const [selector, action] of Object.entries(actions))

@@ -1,6 +1,7 @@
 // The service worker's half of a download. A page cannot observe the download of a link, but the worker sees the
 // browser read its response, and so knows when the stored files are no longer being read.
 
+import { watchBlobDeletions } from "../src/storage/blob-release.js";
 import {
   openContent,
   runAsDownload,
@@ -86,6 +87,7 @@ class Download {
 
 /** Resolves when the download has ended. Its lock outlasts a reload of the page. */
 export function prepareDownload(request: DownloadRequest, port: MessagePort): Promise<void> {
+  watchBlobDeletions();
   const transferIds = request.entries.map(({ transferId }: DownloadEntry): string => transferId);
   return runAsDownload(transferIds, (): Promise<void> => new Download(request, port).waitForEnd());
 }

@@ -20,7 +20,7 @@ const OBJECT_URL_LIFETIME_MS = 60_000;
 /** Removing its frame early can cancel a download whose last bytes the browser has yet to write. */
 const FRAME_LIFETIME_MS = 60_000;
 
-/** How long Firefox gets to open a stored file, after which a deletion no longer affects its download. */
+/** How long a browser gets to open a stored file, after which a deletion no longer affects its download. */
 const FILE_OPEN_DELAY_MS = 2000;
 /** How many files it gets to open in that time. */
 const FILE_GROUP_SIZE = 10;
@@ -69,11 +69,10 @@ function downloadBlob(content: Blob, fileName: string): DownloadOutcome {
   return "started";
 }
 
-/** Firefox stops a service worker soon after its page has closed, and saves the truncated response as a whole file. */
-async function downloadInFirefox(request: DownloadRequest): Promise<DownloadOutcome> {
-  // A copy would keep the user from moving a file off a full disk, and so would an archive that does not fit.
-  const outcome = request.entries.length > 1 && (await downloadCopy(request).catch(logFailure("copy the archive")));
+async function downloadWithoutWorker(request: DownloadRequest): Promise<DownloadOutcome> {
+  const outcome = await downloadCopy(request).catch(logFailure(`copy ${request.fileName}`));
   if (outcome) return outcome;
+  // The user must still be able to move files off a full disk.
   for (let index = 0; index < request.entries.length; index += FILE_GROUP_SIZE) {
     for (const { input, name } of request.entries.slice(index, index + FILE_GROUP_SIZE))
       downloadBlob(input, request.entries.length > 1 ? name : request.fileName);
@@ -107,7 +106,9 @@ export function downloadFiles(files: StoredFile[]): Promise<DownloadOutcome> {
   return runAsDownload(files.map(formatFileKey), async (): Promise<DownloadOutcome> => {
     for (const file of files) setStoredFileEvictable(file, false).catch(console.warn);
     const [request, worker] = await Promise.all([buildRequest(files), findWorker()]);
-    if (navigator.userAgent.includes("Firefox/")) return downloadInFirefox(request);
-    return (worker && (await streamThroughWorker(worker, request))) ?? downloadCopy(request);
+    // When a page closes, Firefox ends its service worker's response and a Blob of several parts, and saves the
+    // truncated download as a whole file. It reads a copy without the page.
+    const canStream = worker && !navigator.userAgent.includes("Firefox/");
+    return (canStream ? await streamThroughWorker(worker, request) : undefined) ?? downloadWithoutWorker(request);
   });
 }

@@ -3,6 +3,9 @@
 import type { Session, Transfer } from "../src/index.js";
 import { getOtherName } from "./status-texts.js";
 
+/** Matches the failure that the SDK reports, only to the sender, for a file that it was still copying at a reload. */
+export const INTERRUPTED_PREPARATION = /the page closed/;
+
 export function formatSize(size: number): string {
   if (size < 1e6) return `${Math.ceil(size / 1e3)} kB`;
   return size < 1e9 ? `${(size / 1e6).toFixed(1)} MB` : `${(size / 1e9).toFixed(1)} GB`;
@@ -14,7 +17,10 @@ function findText(cause: string, texts: [RegExp, string][]): string | undefined 
 
 export function describeImportError(error: unknown): string {
   const text = findText(String(error), [
-    [/QuotaExceededError/, "this browser's storage is full. Delete files kept here, and send it again."],
+    [
+      /QuotaExceededError|storage is unreadable/,
+      "this browser's storage is full. Delete files kept here, and send it again.",
+    ],
     [/denie[sd]/, "this window cannot store files. Open the link in a normal window that allows site data."],
     [/NotReadableError|does not exist/, "it was moved, changed or cannot be read. Choose it again."],
     [/too large/, "it is larger than 2 GiB. Split it or compress it."],
@@ -28,9 +34,10 @@ function describeFailure({ failure, outgoing }: Transfer, other: string): string
   const receiver = outgoing ? `the ${other}` : "you";
   const advice = outgoing ? "Send it again." : `Ask the ${other} to send it again.`;
   const text = findText(failure, [
-    [/the page closed/, "the page was closed while it was being prepared. Choose it again."],
+    [INTERRUPTED_PREPARATION, "the page was closed while it was being prepared. Choose it again."],
     [/Quota|no space/, `${outgoing ? `the ${other}'s` : "this browser's"} storage stayed full. ${advice}`],
     [/denie[sd]/, `${outgoing ? `the ${other}'s` : "this"} window cannot store files. It needs site data allowed.`],
+    [/storage was cleared/, `${outgoing ? `the ${other}'s` : "this browser's"} storage was cleared. ${advice}`],
     [/another store/, `${receiver} moved to another device or browser. ${advice}`],
     [/source is missing|sender.*store/, `the sending device no longer has it. ${advice}`],
     [/source changed|digests?$|damaged/, `it changed or was damaged on the way. ${advice}`],
@@ -43,9 +50,9 @@ function describeFailure({ failure, outgoing }: Transfer, other: string): string
   return `Failed: ${text ?? `${failure}. ${advice}`}`;
 }
 
-export function describeTransfer({ role, settings }: Session, transfer: Transfer): string {
+export function describeTransfer({ role, settings }: Session, transfer: Transfer, hasStorage: boolean = false): string {
   const { id, state, size, savedBytes, outgoing } = transfer;
-  const other = getOtherName(role);
+  const other = hasStorage ? "service" : getOtherName(role);
   let activity = savedBytes === 0 ? "In the queue" : outgoing ? "Sending" : "Receiving";
   if (settings.remote.pausedTransfers.includes(id)) activity = `Paused by the ${other}`;
   if (settings.local.pausedTransfers.includes(id)) activity = "Paused";
@@ -53,7 +60,7 @@ export function describeTransfer({ role, settings }: Session, transfer: Transfer
     offered: `${activity}: ${formatSize(size)}`,
     active: `${activity}: ${savedBytes > 0 ? `${formatSize(savedBytes)} of ${formatSize(size)} saved` : formatSize(size)}`,
     finalizing: "Checking the file",
-    completed: `${outgoing ? "Delivered" : "Received"} and verified, ${formatSize(size)}.`,
+    completed: `${outgoing ? (hasStorage ? "Stored" : "Delivered") : "Received"} and verified, ${formatSize(size)}.`,
     failed: describeFailure(transfer, other),
     cancelled: "Cancelled",
   };

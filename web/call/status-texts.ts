@@ -1,6 +1,6 @@
 // Each state of a call in a technician's words: what happened, and what to do.
 
-import type { DeviceState, DeviceStates, Reason, Role, Status, TokenStatus } from "../src/index.js";
+import type { DeviceState, DeviceStates, Reason, Role, Session, Status, TokenStatus } from "../src/index.js";
 
 export const ROLE_NAMES: Record<Role, string> = { field: "Technician", expert: "Expert" };
 
@@ -37,9 +37,21 @@ export interface CallContext {
   role: Role;
   isStorageFull: boolean;
   isReceiving?: boolean;
+  /** The service stores the call's files. */
+  hasStorage?: boolean;
   isPausedLocally: boolean;
+  isPausedRemotely?: boolean;
   isMutedLocally?: boolean;
   devices: DeviceStates;
+}
+
+export function isInCall({ status, settings }: Session): boolean {
+  return status.status !== "ended" && !settings.local.finishesUploads;
+}
+
+/** Whether the session belongs to a group call, also while that is direct. */
+export function hasSfu({ status, participants }: Session): boolean {
+  return status.usesSfu || participants.length > 0;
 }
 
 export function getOtherName(role: Role): string {
@@ -52,7 +64,7 @@ function getPermissionAdvice(state: DeviceState): string {
   return state === "opening" ? "It has not started yet. If the browser asks, allow this page to use it." : "";
 }
 
-export function describeReason({ status, reason, detail }: Status, context: CallContext): string {
+export function describeReason({ status, reason, detail, usesSfu }: Status, context: CallContext): string {
   const isField = context.role === "field";
   const other = getOtherName(context.role);
   const reconnecting = status === "degraded" ? `${RECONNECTING} ${BETTER_SIGNAL}` : RECONNECTING;
@@ -64,9 +76,13 @@ export function describeReason({ status, reason, detail }: Status, context: Call
   const signalAdvice = isField
     ? "Move to a better signal, or use Take photo for details."
     : "Ask for a photo of details.";
-  const storageAdvice = context.isReceiving
-    ? `the storage of this device or of the ${other}'s is full or faulty.`
-    : `the ${other}'s storage is full: ask them to free space.`;
+  const hasCameraCause = isField ? detail.includes("camera's latency") : detail !== "";
+  const cameraCause = detail ? `: ${detail}.` : `. ${signalAdvice}`;
+  const storageAdvice = context.hasStorage
+    ? "the service's storage is full or faulty. Keep this page open; nothing is lost."
+    : context.isReceiving
+      ? `the storage of this device or of the ${other}'s is full or faulty.`
+      : `the ${other}'s storage is full: ask them to free space.`;
   const texts: Record<Reason, string> = {
     joining: status === "connecting" ? "Joining the call." : `The call is not connected. ${reconnecting}`,
     fresh_evidence: "",
@@ -75,10 +91,15 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     heartbeat_stalled: `The connection to the ${other} is lost. ${reconnecting}`,
     decoder_stalled: "Video arrives, but the expert's device cannot show it. Restarting the video automatically.",
     player_stalled: "Video arrives, but the expert's browser does not play it. The expert can click it, or reload.",
-    capture_stalled: `${camera} gives no picture. ${cameraAdvice}`,
+    capture_stalled: hasCameraCause
+      ? `${camera} cannot be shown: ${detail}.`
+      : `${camera} gives no picture. ${cameraAdvice}`,
+    publisher_stalled: "The technician's video is not getting through. Your own connection works. Keep this page open.",
+    viewers_stalled:
+      "Your video reaches the service, but no expert has a live picture. Their pages reconnect automatically.",
     capture_frozen: `${camera} is stuck on one picture. ${cameraAdvice}`,
-    video_late: `The expert sees the picture late. ${signalAdvice}`,
-    low_bandwidth: `The connection is slow, so the picture moves in steps. ${signalAdvice}`,
+    video_late: `The expert sees the picture late${cameraCause}`,
+    low_bandwidth: `The connection is slow, so the picture moves in steps${cameraCause}`,
     audio_stalled: detail.includes("local microphone")
       ? `The ${other} cannot hear you. Check your microphone, or use the chat. ${microphoneAdvice}`.trim()
       : `No sound arrives from the ${other}. Use the chat to ask them to check their microphone.`,
@@ -92,6 +113,7 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     metered_uplink: "Files are waiting for a connection that is not metered, such as Wi-Fi.",
     path_switch: "Moving to a better connection.",
     peer_absent: `The ${other} is not in the call. Keep this page open; it connects when they open their link.`,
+    connection_closed: `The ${other}'s connection was closed: their program stopped, or their network cut it. Keep this page open.`,
     relay_unavailable: "This call needs a relay server, and none is available. It continues when one is.",
     admission_queued: "The service is busy, and this call is in its queue. Keep this page open.",
     signaling_unreachable: "The service cannot be reached. Check Wi-Fi or mobile data, or press Check network.",
@@ -103,20 +125,51 @@ export function describeReason({ status, reason, detail }: Status, context: Call
     user_paused: context.isPausedLocally
       ? `The video is paused on your side. Press Resume video.${context.isMutedLocally ? " You are also muted." : ""}`
       : `The video is paused on the ${other}'s side.`,
+    uploads_pending: "Your camera and microphone are off. Keep this page open until your files are uploaded.",
     user_left: `A participant ended the call. To call again, ask for a new link.`,
     replaced: "This call continues in another tab or on another device.",
     operator_ended: `The service's operator ended the call. ${NEW_LINK}`,
     expired: `This call is over, or its link is too old to start it. ${NEW_LINK}`,
-    unauthorized: LINK_PROBLEMS.invalid[1],
+    unauthorized:
+      status === "ended"
+        ? LINK_PROBLEMS.invalid[1]
+        : `The service was restored after a fault, so files cannot finish and the call may drop. ${NEW_LINK} It continues both.`,
     registry_rolled_back: `The service was restored from a backup and lost this call. ${NEW_LINK}`,
     closed: "This page has left the call.",
     internal_error: "This page has failed. Press Continue here; your files and settings are kept.",
   };
-  return texts[reason];
+  return (usesSfu && describeGroupReason(reason, context)) || texts[reason];
 }
 
-export function describeSound({ status, reason, audioReason, audioDelay }: Status, role: Role): string {
-  const other = getOtherName(role);
+/** Returns "" for a reason that means the same as between two people. */
+function describeGroupReason(reason: Reason, { role, isPausedLocally, isPausedRemotely }: CallContext): string {
+  const isField = role === "field";
+  const remotePause = !isPausedRemotely
+    ? "The video is starting."
+    : isField
+      ? "Every expert has paused the video."
+      : "";
+  const texts: Partial<Record<Reason, string>> = {
+    peer_absent: isField ? "No expert is in the call. Keep this page open; the video starts when one joins." : "",
+    user_paused: isPausedLocally ? "" : remotePause,
+    low_bandwidth: "The connection is slow, so the picture moves in steps.",
+    heartbeat_stalled: `The connection to the call is lost. ${RECONNECTING}`,
+    connection_closed: `The call's server has stopped. ${RECONNECTING}`,
+    user_left: "You have left the call. To join again, ask for a new link.",
+    operator_ended: `You were removed from the call, or it was ended. ${NEW_LINK}`,
+  };
+  return texts[reason] ?? "";
+}
+
+export function describeCapture({ status, captureUnverified, thumbnail }: Status): string {
+  if (thumbnail && status === "healthy") return "The connection is weak, so the expert sees only a rough picture.";
+  return captureUnverified && status === "healthy"
+    ? "This camera is unverified: it could hang unnoticed. If nothing moves, ask for a movement."
+    : "";
+}
+
+export function describeSound({ status, reason, audioReason, audioDelay, usesSfu }: Status, role: Role): string {
+  const other = usesSfu ? "others" : getOtherName(role);
   const delay = audioDelay === null ? "" : ` ${Math.max(Math.round(audioDelay / 1000), 1)} s`;
   const late = `You hear the ${other}${delay} late. Confirm an instruction before you act on it.`;
   const dropped = `Some of what the ${other} said was lost. Ask them to repeat it.`;
@@ -146,7 +199,5 @@ export function describeStartError(error: unknown): [title: string, advice: stri
   if (!isSecureContext) return ["This page is not secure", "Ask for a link that starts with https."];
   if (String(error).includes("browser lacks"))
     return ["This browser is too old", "Use a current Chrome, Edge or Firefox."];
-  if (String(error).includes("storage is unreadable"))
-    return ["This device's storage is full", "Free some space. The call then starts by itself."];
   return ["The call cannot start", "Check the connection, allow this site to store data, and reload the page."];
 }

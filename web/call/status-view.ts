@@ -7,8 +7,10 @@ import {
   type StorageChange,
   type Transfer,
 } from "../src/index.js";
+import { hasStorage } from "./call-files-view.js";
 import { findElement, setText } from "./dom.js";
 import {
+  describeCapture,
   describeReason,
   describeSound,
   getOtherName,
@@ -16,9 +18,8 @@ import {
   STATUS_NAMES,
   STORAGE_FULL,
 } from "./status-texts.js";
+import { describeMainTrackFault, FROZEN_AGE_MS } from "./track-texts.js";
 
-/** A picture of this age is marked frozen, whatever the status. It equals the engine's video timeout. */
-const FROZEN_AGE_MS = 1000;
 const RENDER_INTERVAL_MS = 100;
 /** A write that fails for lack of quota is repeated every second. */
 const STORAGE_FULL_HOLD_MS = 5000;
@@ -55,12 +56,15 @@ function describePicture(session: Session): string {
   const { local, remote } = session.settings;
   const ageMs = session.getPictureAge();
   const age = ageMs !== null && ageMs >= FROZEN_AGE_MS ? `${formatSeconds(ageMs + (frameAge ?? 0))} old` : "";
+  const waitingTitle = `Waiting for the ${getOtherName(session.role)}`;
   if (status === "ended") return ENDED_TITLES[reason] ?? "Call ended";
+  if (local.finishesUploads) return "Call ended, files are uploading";
+  if (status === "paused" && reason === "peer_absent" && !local.videoPaused) return waitingTitle;
   if (local.videoPaused || remote.videoPaused) return age ? `Paused picture, ${age}` : "Paused";
   if (age) return `Frozen picture, ${age}`;
   if (reason === "video_late") return `Late picture, up to ${formatSeconds((frameAge ?? 0) + 999)} old`;
   if (status === "healthy" || reason === "file_stalled") return "";
-  if (reason === "peer_absent") return `Waiting for the ${getOtherName(session.role)}`;
+  if (reason === "peer_absent") return waitingTitle;
   return status === "connecting" ? "Connecting" : "Not live";
 }
 
@@ -76,7 +80,8 @@ export function showStatus(session: Session, devices: Devices): void {
     if (status.reason === "closed") return;
     const isEndPending = (status.reason === "user_left" || status.reason === "operator_ended") && !isClosed;
     const isStorageFull = performance.now() - storageFullAt < STORAGE_FULL_HOLD_MS;
-    setText("#status", isEndPending ? "Ending" : STATUS_NAMES[status.status]);
+    const statusName = status.reason === "uploads_pending" ? "Uploading" : STATUS_NAMES[status.status];
+    setText("#status", isEndPending ? "Ending" : statusName);
     // A problem of the picture or the sound takes precedence in the status.
     const isStorageHidden = isStorageFull && receivingIds.size > 0 && status.reason !== "storage_backpressure";
     setText("#storage-notice", isStorageHidden ? STORAGE_FULL : "");
@@ -90,14 +95,17 @@ export function showStatus(session: Session, devices: Devices): void {
     } else {
       showOverlay(
         describePicture(session),
-        describeReason(status, {
-          role,
-          isStorageFull,
-          isReceiving: receivingIds.size > 0,
-          isPausedLocally: settings.local.videoPaused,
-          isMutedLocally: settings.local.muted,
-          devices: devices.states,
-        }),
+        describeMainTrackFault(session) ||
+          describeReason(status, {
+            role,
+            isStorageFull,
+            isReceiving: receivingIds.size > 0,
+            hasStorage: hasStorage(),
+            isPausedLocally: settings.local.videoPaused,
+            isPausedRemotely: settings.remote.videoPaused,
+            isMutedLocally: settings.local.muted,
+            devices: devices.states,
+          }),
       );
     }
   };
@@ -105,6 +113,7 @@ export function showStatus(session: Session, devices: Devices): void {
     if (change === "full") storageFullAt = performance.now();
   });
   session.on("status", ({ status, reason, path, detail }: Status): void => {
+    setText("#camera-notice", describeCapture(session.status));
     setText("#audio-notice", describeSound(session.status, session.role));
     changedAt = performance.now();
     Object.assign(findElement("#status").dataset, { status, reason, path: path ?? "" });

@@ -21,13 +21,13 @@ const REFRESH_INTERVAL_MS = 500;
 /** The used space also changes while files are copied or partly received, which no event reports. */
 const SPACE_INTERVAL_MS = 2000;
 const UNREADABLE_RETRY_DELAY_MS = 2000;
+const WITHHELD_TEXT = "Not received: the sender may have cancelled this file. Ask them before you use it. It has";
 const UNREADABLE_TEXT = "This device's storage is full. Free some space to see the files kept here.";
 
-/** A browser that denies storage has no estimate. */
+/** A browser that denies storage has no estimate. Its quota ignores the disk, so the free space is unknown. */
 async function renderSpace(): Promise<void> {
-  const { usage, quota } = await navigator.storage.estimate();
-  if (usage === undefined || quota === undefined) return;
-  setText("#space", `Storage: ${formatSize(usage)} used, ${formatSize(Math.max(quota - usage, 0))} left`);
+  const { usage } = await navigator.storage.estimate();
+  if (usage !== undefined) setText("#space", `Storage: ${formatSize(usage)} used`);
 }
 
 function hideUnreadableError(): void {
@@ -134,6 +134,10 @@ export class StoredView {
         const time = new Date(file.receivedAt).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
         const row = this.adoptedRows.get(key) ?? getRow(key, file);
         this.renderReceivedFiles(row, `Received ${time} and verified, ${formatSize(file.size)}.`, [file]);
+      }
+      for (const file of session.withheldFiles) {
+        const row = getRow(formatFileKey(file), { name: file.name });
+        this.renderReceivedFiles(row, `${WITHHELD_TEXT} ${formatSize(file.size)}.`, [file]);
       }
     }
     const absence =

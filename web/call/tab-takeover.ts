@@ -44,7 +44,8 @@ export function announceRefusal({ role, sessionId }: Session): void {
 export function watchRefusals(session: Session): void {
   let replacedTime = -Infinity;
   session.on("status", ({ status, reason }: Status): void => {
-    hasRunCall ||= status === "healthy" || status === "paused" || reason === "peer_absent";
+    const isWaiting = reason === "peer_absent" || reason === "connection_closed";
+    hasRunCall ||= status === "healthy" || status === "paused" || isWaiting;
     if (reason === "replaced") replacedTime = Date.now();
     if (reason === "unauthorized") announceRefusal(session);
   });

@@ -1,9 +1,10 @@
 import type { Session, Transfer } from "../src/index.js";
 import { BatchView } from "./batch-view.js";
 import { isFinished, type BatchEntry } from "./batch.js";
+import { hasStorage } from "./call-files-view.js";
 import { findElement, setText } from "./dom.js";
 import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
-import { describeImportError, describeTransfer } from "./file-texts.js";
+import { describeImportError, describeTransfer, INTERRUPTED_PREPARATION } from "./file-texts.js";
 import { isPhoto, showThumbnail } from "./photo-view.js";
 import { describeActionError } from "./status-texts.js";
 import type { StoredView } from "./stored-view.js";
@@ -80,7 +81,7 @@ export class TransferView {
       console.warn(String(error));
       row.dataset.state = "failed";
       this.moveRow(row, "failed");
-      this.outgoingBatch.setEntry({ ...entry, state: "failed" });
+      this.outgoingBatch.setEntry({ ...entry, state: "failed", isUnoffered: !this.rows.has(entry.id) });
       const sendAgain = (): void => {
         row.remove();
         this.outgoingBatch.deleteEntry(entry.id);
@@ -94,11 +95,12 @@ export class TransferView {
   private handleTransfer(transfer: Transfer): void {
     const { id, name, outgoing, state } = transfer;
     const known = this.rows.get(id);
+    const isUnoffered = outgoing && INTERRUPTED_PREPARATION.test(transfer.failure);
     const row = known?.row ?? createFileRow(transfer);
     this.rows.set(id, { row, transfer });
     this.moveRow(row, selectGroup(transfer));
     this.renderRow(row, transfer);
-    (outgoing ? this.outgoingBatch : this.incomingBatch).setEntry(transfer);
+    (outgoing ? this.outgoingBatch : this.incomingBatch).setEntry({ ...transfer, isUnoffered });
     if (state !== "completed" || outgoing) return;
     const { role, sessionId } = this.session;
     this.storedView.adoptRow({ role, sessionId, transferId: id }, row);
@@ -124,6 +126,11 @@ export class TransferView {
     Object.assign(row.dataset, { state, savedBytes });
     const progress = { max: size || 1, value: savedBytes, hidden: selectGroup(transfer) !== "moving" };
     Object.assign(findElement("progress", row), progress);
-    renderFileRow(row, describeTransfer(session, transfer), canBeStopped(transfer) ? actions : {}, describeActionError);
+    renderFileRow(
+      row,
+      describeTransfer(session, transfer, hasStorage()),
+      canBeStopped(transfer) ? actions : {},
+      describeActionError,
+    );
   }
 }

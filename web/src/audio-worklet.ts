@@ -4,6 +4,7 @@ import {
   BLOCK_DURATION_MS,
   PROCESSOR_NAME,
   type CapturedBlock,
+  type ChannelState,
   type PlayoutBlock,
   type WorkletOptions,
 } from "./media/audio-blocks.js";
@@ -17,31 +18,63 @@ declare class AudioWorkletProcessor {
 }
 declare function registerProcessor(name: string, processor: new (options: never) => AudioWorkletProcessor): void;
 
+/** The sound of one speaker. */
+class Channel {
+  private readonly resampler = new Resampler(sampleRate);
+  private receivedBlockCount: number = 0;
+  readonly playout: PlayoutQueue;
+
+  constructor(maxBacklogMs: number) {
+    this.playout = new PlayoutQueue(sampleRate, maxBacklogMs);
+  }
+
+  addBlock(block: PlayoutBlock): void {
+    this.receivedBlockCount++;
+    this.playout.addBlock({ ...block, samples: this.resampler.convertBlock(block.samples, block.sampleRate) });
+  }
+
+  getState(): ChannelState {
+    return { playout: this.playout.getState(), receivedBlockCount: this.receivedBlockCount };
+  }
+}
+
 /** Sends its input to the worker in blocks, and plays the worker's blocks on its output. */
 class AudioProcessor extends AudioWorkletProcessor {
-  private readonly playout: PlayoutQueue;
-  private readonly resampler = new Resampler(sampleRate);
+  private readonly firstChannel: Channel;
+  private readonly otherChannels: Channel[] = [];
+  /** The output of one of those. */
+  private channelSamples = new Float32Array(0);
   private readonly captured = new Float32Array(Math.round((sampleRate * BLOCK_DURATION_MS) / 1000));
   private capturedCount: number = 0;
-  private receivedBlockCount: number = 0;
   private workerPort: MessagePort | undefined;
 
   constructor({ processorOptions }: { processorOptions: WorkletOptions }) {
     super();
-    this.playout = new PlayoutQueue(sampleRate, processorOptions.maxBacklogMs);
+    this.firstChannel = new Channel(processorOptions.maxBacklogMs);
     this.port.onmessage = ({ data: port }: MessageEvent<MessagePort>): void => {
       this.workerPort = port;
       port.onmessage = ({ data }: MessageEvent<PlayoutBlock>): void => {
-        this.receivedBlockCount++;
-        this.playout.addBlock({ ...data, samples: this.resampler.convertBlock(data.samples, data.sampleRate) });
+        const { channel = 0 } = data;
+        while (this.otherChannels.length < channel) this.otherChannels.push(new Channel(processorOptions.maxBacklogMs));
+        (this.otherChannels[channel - 1] ?? this.firstChannel).addBlock(data);
       };
     };
+  }
+
+  private renderChannels(output: Float32Array): void {
+    this.firstChannel.playout.renderSamples(output);
+    if (this.channelSamples.length !== output.length) this.channelSamples = new Float32Array(output.length);
+    for (const { playout } of this.otherChannels) {
+      playout.renderSamples(this.channelSamples);
+      for (let index = 0; index < output.length; index++)
+        output[index] = (output[index] ?? 0) + (this.channelSamples[index] ?? 0);
+    }
   }
 
   process(inputs: Float32Array[][], outputs: Float32Array[][]): boolean {
     const output = outputs[0]?.[0];
     if (!output) return true;
-    this.playout.renderSamples(output);
+    this.renderChannels(output);
     // A browser may omit the channel of a silent input.
     const input = inputs[0]?.[0];
     for (let index = 0; index < output.length; index++) {
@@ -53,8 +86,8 @@ class AudioProcessor extends AudioWorkletProcessor {
         sampleRate,
         timestamp,
         wallTime: Date.now(),
-        playout: this.playout.getState(),
-        receivedBlockCount: this.receivedBlockCount,
+        ...this.firstChannel.getState(),
+        otherChannels: this.otherChannels.map((channel: Channel): ChannelState => channel.getState()),
       } satisfies CapturedBlock);
       this.capturedCount = 0;
     }

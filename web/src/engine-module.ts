@@ -14,9 +14,9 @@ import type {
 import type { LinkCommands, PathCommands, PathInputs } from "./engine-api/paths.js";
 import type { SignalingCommands, SignalingInputs, SignalingPageApi } from "./engine-api/signaling.js";
 import type { VideoCommands, VideoInputs, VideoPageApi } from "./engine-api/video.js";
-import type { InstanceRecord, VersionedState } from "./storage/instance.js";
-import type { SessionStore } from "./storage/session-store.js";
-import type { Attempt, Role, Settings, Statistics, Status, VideoOptions } from "./types.js";
+import type { InstanceRecord, VersionedState } from "./storage/state-store.js";
+import type { FileStore } from "./storage/file-store.js";
+import type { Attempt, Role, Settings, Statistics, Status, Track, VideoOptions } from "./types.js";
 
 export type { PathConfig, RouteFailure, RouteProperties } from "./engine-api/paths.js";
 export type { FrameHeader, FramePlan } from "./engine-api/video.js";
@@ -39,6 +39,10 @@ export interface Engine extends SignalingInputs, PathInputs, VideoInputs, AudioI
   advance(incoming: Uint8Array): number;
   close(): void;
   storeReplaced(): void;
+  /** Follows the clearing of the site's data. */
+  storeCleared(): void;
+  /** Resumes the transfers of an engine that was created without a store ID. */
+  openStore(record: InstanceRecord): Error | null;
   applyAction(setting: Setting, value: boolean, transferId: string): Promise<void>;
   getStatistics(): Omit<Statistics, "width" | "height">;
 }
@@ -48,9 +52,11 @@ export interface PageApi extends SignalingPageApi, VideoPageApi, FilePageApi, Me
   paths: PathCommands & ProxyMarked;
   compileEngine(): Promise<WebAssembly.Module>;
   restartStorageWorker(): Promise<MessagePort>;
-  saveFallbackState(state: VersionedState): void;
+  /** undefined removes it. */
+  saveFallbackState(state: VersionedState | undefined): void;
   statusChanged(status: Status): void;
   settingsChanged(settings: Settings): void;
+  tracksChanged(tracks: Track[]): void;
   attemptChanged(attempt: Attempt): void;
   engineStopped(): void;
 }
@@ -65,8 +71,16 @@ export interface EngineHost extends SignalingCommands, FileCommands, MessageComm
   engineStopped(): void;
 }
 
+/** What the worker chooses for a new instance. */
+interface InstanceOptions {
+  firstUrl: string;
+  instanceId: Uint8Array;
+  rendezvousSecret: Uint8Array;
+  mayLackChoices: boolean;
+}
+
 export type CreateEngine = (
-  config: EngineConfig & InstanceRecord & { firstUrl: string; instanceId: Uint8Array },
+  config: EngineConfig & InstanceRecord & InstanceOptions,
   host: EngineHost,
-  store: Remote<SessionStore>,
+  files: Remote<FileStore>,
 ) => Promise<Engine>;

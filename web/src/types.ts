@@ -10,7 +10,7 @@ export type RouteProtocol = "udp" | "tcp" | "tls";
 /** The data channel is the standard fallback for lanes. On a long and lossy link it carries far less. */
 export type Carrier = "lanes" | "channel";
 
-export type VideoCodec = "vp8" | "h264";
+export type VideoCodec = "vp8" | "h264" | "av1";
 
 /**
  * A backup uplink carries what the unmetered ones fail to deliver in time. A metered one does too, but carries files
@@ -28,8 +28,12 @@ export type Reason =
   | "decoder_stalled"
   | "player_stalled"
   | "capture_stalled"
+  | "publisher_stalled"
+  | "viewers_stalled"
+  | "uploads_pending"
   | "path_switch"
   | "peer_absent"
+  | "connection_closed"
   | "admission_queued"
   | "relay_unavailable"
   | "registry_unavailable"
@@ -68,20 +72,42 @@ export interface Status {
   audioReason: "audio_late" | "audio_dropped" | "audio_stalled" | null;
   /** While speech is late, how many milliseconds after it was spoken it is heard. */
   audioDelay: number | null;
+  /** The camera may hang unnoticed, as its pixels are not checked or it loops a recording. Tell the expert, also while healthy. */
+  captureUnverified: boolean;
+  /** The expert's newest picture is a thumbnail, which has little detail. Tell both users, also while healthy. */
+  thumbnail: boolean;
+  /**
+   * True while an SFU carries the call, which is then not encrypted end to end. Tell the user. With the topology
+   * "auto" it can change in a call, and the files always go to the SFU.
+   */
+  usesSfu: boolean;
   /** Names the cause of a problem or of the session's end, if it is known. */
   detail: string;
 }
+
+/**
+ * Why a user is muted or paused. "unproven" is the start of a page that cannot prove the user's latest choice, as on
+ * another device. "other_device" is an action on a device that could not take over the call. Tell the user of both.
+ */
+export type ChoiceOrigin = "user" | "unproven" | "other_device";
 
 /** One user's explicit choices. Recovery never changes them. */
 export interface UserSettings {
   videoPaused: boolean;
   muted: boolean;
+  /** Each origin is "user" while its setting is false. */
+  pauseOrigin: ChoiceOrigin;
+  muteOrigin: ChoiceOrigin;
   pausedTransfers: string[];
+  /** The call is over for this user, and the session ends when their files are in the call's storage. */
+  finishesUploads: boolean;
 }
 
 export interface Settings {
   local: UserSettings;
   remote: UserSettings;
+  /** A local mute, pause or leave may not have reached another device on which the user has the call open. */
+  otherDeviceMaySend: boolean;
 }
 
 /** One step of the recovery ladder under one epoch. */
@@ -149,6 +175,11 @@ export interface VideoOptions {
   preferSharpness?: boolean;
   /** Declares that a repeated picture is intended, as in a shared screen. Otherwise it is reported as a hung camera. */
   stillContent?: boolean;
+  /**
+   * The longest time from the camera's sensor to its track, in milliseconds up to 60,000. Pictures are withheld for
+   * that long after a pause. The default is 250; raise it for a network camera behind a virtual webcam.
+   */
+  cameraLatency?: number;
 }
 
 export interface PublishOptions {
@@ -168,6 +199,23 @@ export interface Message {
   /** `data` decoded as UTF-8. */
   text: string;
   latestValue: boolean;
+  /** The ID of the participant who sent it in a group call, and otherwise "". */
+  sender: string;
+}
+
+/** One person of a group call, as the SFU sees them. */
+export interface Participant {
+  id: string;
+  /** Text that the application has chosen. */
+  name: string;
+  role: Role;
+  /** One who is "disconnected" has joined, but is not heard by the SFU. */
+  state: "invited" | "connected" | "disconnected" | "left";
+  isSelf: boolean;
+  muted: boolean;
+  videoPaused: boolean;
+  /** True for an expert whose video is fresh, and for a technician whose video reaches the SFU. */
+  hasPicture: boolean;
 }
 
 export interface ConnectOptions {
@@ -190,10 +238,42 @@ export interface ConnectOptions {
 }
 
 /** The events of a session and their values. */
+export interface TrackOptions {
+  /** Names the track for users, in 1 to 32 bytes. The same label has the same ID after a reload. */
+  label: string;
+  /** Tells viewers that it is a screen, and makes `stillContent` and `preferSharpness` the defaults. */
+  isScreen?: boolean;
+  video?: Omit<VideoOptions, "disabled">;
+}
+
+export interface LocalTrack {
+  readonly id: number;
+  /** Ends the track. It does not stop its MediaStreamTrack. */
+  unpublish(): void;
+}
+
+/** One video track of the call. Mark its picture unless it is "healthy". Without a subscription it is "paused". */
+export interface Track extends Pick<Status, "status" | "reason" | "detail" | "captureUnverified" | "thumbnail"> {
+  /** It is 0 for the technician's first camera, which has no label. */
+  id: number;
+  label: string;
+  /** In a group call, the ID of the participant who publishes a remote track other than that camera; otherwise "". */
+  publisher: string;
+  isScreen: boolean;
+  /** This peer publishes the track. `isSubscribed` and `isMain` are then the viewer's choices. */
+  isLocal: boolean;
+  isSubscribed: boolean;
+  isMain: boolean;
+}
+
 export interface SessionEvents {
   status: Status;
   settings: Settings;
   transfer: Transfer;
   attempt: Attempt;
   message: Message;
+  /** Only in a group call. A list that names a sender precedes their messages. */
+  participants: Participant[];
+  /** Only once there has been a track beside the camera. */
+  tracks: Track[];
 }

@@ -36,6 +36,8 @@ spec:
         - name: signaling
           image: galewright
           args: [signaling, --config=/etc/galewright/config.yaml]
+          envFrom:
+            - secretRef: {name: storage, optional: true}
           env:
             - name: GALEWRIGHT_ID
               valueFrom:
@@ -48,6 +50,7 @@ spec:
             - {name: peers, containerPort: 7400}
             - {name: mesh, containerPort: 7401}
             - {name: relay-control, containerPort: 7402}
+            - {name: sfu-control, containerPort: 7405}
             - {name: admin, containerPort: 7403}
           # A pod becomes ready, and counts for the disruption budget, only once it has caught up.
           # A restart cannot help while it waits for other pods, so the threshold is one day.

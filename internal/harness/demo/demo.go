@@ -32,7 +32,7 @@ func newWorkload() worker.Workload {
 	return worker.Workload{Scenario: scenarioText, Scale: 1, ByteScale: 1}
 }
 
-// Run writes progress, one session's timeline and files, and the report to output.
+// Run writes progress, the outcome of a group call, one session's timeline and files, and the report to output.
 // The report has GeneratorOverloaded set only if a check has failed as well.
 func Run(ctx context.Context, output io.Writer) (*report.Report, error) {
 	fmt.Fprint(output, introduction)
@@ -47,6 +47,11 @@ func Run(ctx context.Context, output io.Writer) (*report.Report, error) {
 	}
 	acceptHarmlessOverload(result.Report)
 	fmt.Fprintln(output)
+	if result.Report.Passed {
+		if err := runGroupCall(ctx, output); err != nil {
+			return nil, fmt.Errorf("group call: %w", err)
+		}
+	}
 	traced := result.Histories[0]
 	return result.Report, errors.Join(
 		report.WriteTimeline(output, result.Run, traced), writeDigests(output, traced), result.Report.WriteText(output))

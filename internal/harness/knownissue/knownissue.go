@@ -38,7 +38,7 @@ func buildPattern(testName string) string {
 func checkFailure(output string, runError error, expectedMessage string) error {
 	switch {
 	case runError == nil:
-		return errors.New("the test passes: remove its call of ExpectFailure, and its known issue from the README")
+		return errors.New("the test passes: remove its call of ExpectFailure, and its row from docs/known-issues.md")
 	case expectedMessage == "" || !strings.Contains(output, "--- FAIL") || !strings.Contains(output, expectedMessage):
 		return fmt.Errorf("expected a test failure with the message %q: %w", expectedMessage, runError)
 	}

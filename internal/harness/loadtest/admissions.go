@@ -8,13 +8,10 @@ import (
 	"github.com/galewright/galewright/internal/harness/localcluster"
 )
 
-// listGrants returns the admissions of all nodes in time order, including those before time 0.
+// listGrants returns the admissions of all nodes, relays too, in time order, including those before time 0.
 func listGrants(ctx context.Context, nodes []*localcluster.Node) ([]localcluster.Grant, error) {
 	var all []localcluster.Grant
 	for _, node := range nodes {
-		if node.IsRelay {
-			continue
-		}
 		grants, err := node.ListGrants(ctx)
 		if err != nil {
 			return nil, err

@@ -7,10 +7,12 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/oracle"
 	"github.com/galewright/galewright/internal/harness/loadtest/report"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/loadtest/worker"
 	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/harness/subprocess"
@@ -19,6 +21,9 @@ import (
 const (
 	// evaluationBatchSize bounds one reply to about 10 MB of history.
 	evaluationBatchSize = 32
+	// maxHistoryReplyCount bounds the replies with histories that are in flight. A worker's
+	// answer to a ping waits behind its reply, which shares the coordinator's link with all others.
+	maxHistoryReplyCount = 8
 )
 
 // describeRun adds the deviations that depend on where the run takes place.
@@ -41,7 +46,8 @@ func (c *coordinator) describeRun() *history.Run {
 // evaluation merges the workers' replies.
 type evaluation struct {
 	*coordinator
-	relayFaults []oracle.RelayFault
+	relayFaults    []oracle.RelayFault
+	historyReplies *semaphore.Weighted
 
 	// mutex protects the fields below and the history writer.
 	mutex   sync.Mutex
@@ -54,7 +60,7 @@ func (c *coordinator) evaluateSessions(
 	ctx context.Context, summary *history.Summary, relayFaults []oracle.RelayFault,
 ) (*Result, error) {
 	return c.collectSessions(c.describeRun(), summary, func(e *evaluation) error {
-		e.relayFaults = relayFaults
+		e.relayFaults, e.historyReplies = relayFaults, semaphore.NewWeighted(maxHistoryReplyCount)
 		return c.workers.visitWorkers(ctx, func(ctx context.Context, index int, client *rpc.Client) error {
 			for batch := range slices.Chunk(c.balancer.ListSessions(index), evaluationBatchSize) {
 				if err := e.evaluateBatch(ctx, client, batch); err != nil {
@@ -94,15 +100,25 @@ func (e *evaluation) evaluateBatch(ctx context.Context, client *rpc.Client, sess
 	for position, index := range sessions {
 		session := &request.Sessions[position]
 		session.Index, session.ReturnHistory = index, e.options.History != nil || e.isKept(index)
-		if e.cluster != nil || e.options.Existing.API != nil {
-			reads.Go(func() (err error) {
-				session.Registry, err = e.readRegistry(ctx, index)
-				return err
-			})
+		session.Legs = make([]worker.LegRequest, e.plan.CountLegs(index))
+		for number := range session.Legs {
+			leg, side := &session.Legs[number], scenario.GetParticipantSide(number)
+			if leg.RemovedAt = e.removedAt[participantKey{index, side}]; e.cluster != nil || e.options.Existing.API != nil {
+				reads.Go(func() (err error) {
+					leg.Registry, err = e.readRegistry(ctx, index, side)
+					return err
+				})
+			}
 		}
 	}
 	if err := reads.Wait(); err != nil {
 		return err
+	}
+	if e.options.History != nil {
+		if err := e.historyReplies.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer e.historyReplies.Release(1)
 	}
 	reply, err := subprocess.Call[worker.Evaluation](ctx, client, "Evaluate", request)
 	if err != nil {

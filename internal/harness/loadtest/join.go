@@ -32,8 +32,8 @@ type JoinOptions struct {
 // Join runs one worker or one node for a coordinator, and returns when its run
 // ends. The coordinator sends only scenario data and fault events.
 func Join(ctx context.Context, options JoinOptions) error {
-	if role := options.Role; role != HostWorker && role != HostSignaling && role != HostRelay {
-		return &InputError{fmt.Errorf("unknown role %q, expected worker, signaling or relay", role)}
+	if role := options.Role; role != HostWorker && role != HostSignaling && role != HostRelay && role != HostSFU {
+		return &InputError{fmt.Errorf("unknown role %q, expected worker, signaling, relay or sfu", role)}
 	}
 	conn, err := dialCoordinator(ctx, options)
 	if err != nil {

@@ -35,7 +35,9 @@ func (c *coordinator) joinInitialSessions(ctx context.Context) error {
 		case elapsed%joinProgressInterval == 0:
 			c.progress.Printf("joining: %d of %d sessions have decoded a frame", sample.joinedCount, initialCount)
 		}
-		c.balancer.RecordUsage(time.Since(start)-sampleInterval/2, sample.workerCores)
+		for workerIndex, load := range sample.workerLoads {
+			c.balancer.RecordLoad(workerIndex, time.Since(start)-sampleInterval/2, load.Load)
+		}
 	}
 }
 

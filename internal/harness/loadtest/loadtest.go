@@ -64,6 +64,8 @@ type coordinator struct {
 	assignment worker.Assignment
 	monitor    *monitor
 	timeZero   time.Time
+	// removedAt is set at the end of the scenario.
+	removedAt map[participantKey]*time.Duration
 }
 
 // Run runs a scenario and leaves no process behind. An [*InputError] reports bad input.
@@ -106,6 +108,9 @@ func (c *coordinator) runPhases(ctx context.Context) (*Result, error) {
 	defer cancel(nil)
 	defer c.stopProcesses()
 	if err := c.startProcesses(ctx, cancel); err != nil {
+		return nil, err
+	}
+	if err := c.createCalls(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.joinInitialSessions(ctx); err != nil {
@@ -158,6 +163,10 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return injector.injectFaults(groupCtx) })
 	group.Go(func() error {
+		c.removedAt = c.removeParticipants(groupCtx)
+		return nil
+	})
+	group.Go(func() error {
 		for instant := sampleInterval; instant <= duration; instant += sampleInterval {
 			c.progress.printEvents(c.plan, scenario.Interval{Start: instant - sampleInterval, End: instant})
 			sample, err := c.takeSampleAt(groupCtx, c.timeZero.Add(instant))
@@ -187,21 +196,34 @@ func (c *coordinator) runScenario(ctx context.Context, injector *nodeFaultInject
 // stopPeers ends the load and records the scheduling lag in summary.
 func (c *coordinator) stopPeers(ctx context.Context, summary *history.Summary) error {
 	lags, err := callWorkers[netem.Lag](ctx, c.workers, "Stop")
-	c.recordLags(summary, lags)
+	for _, index := range c.recordLags(summary, lags) {
+		for _, session := range c.balancer.ListSessions(index) {
+			summary.LaggedSessions = append(summary.LaggedSessions, c.assignment.FormatSessionID(session))
+		}
+	}
 	return err
 }
 
-func (c *coordinator) recordLags(summary *history.Summary, lags []netem.Lag) {
+func (c *coordinator) recordLags(summary *history.Summary, lags []netem.Lag) (laggedWorkers []int) {
 	for index, lag := range lags {
 		if lag.P99 > maxSchedulingLag || lag.Max > maxGeneratorPause {
-			c.progress.Printf("%s at %s lagged: p50 %s, p99 %s (limit %s), longest pause %s (limit %s)",
+			c.progress.Printf("%s at %s lagged: p50 %s, p99 %s (limit %s), longest pause %s (limit %s)%s",
 				formatWorkerName(index), c.workers.peerNetworks[index].Addr(),
-				lag.P50, lag.P99, maxSchedulingLag, lag.Max, maxGeneratorPause)
+				lag.P50, lag.P99, maxSchedulingLag, lag.Max, maxGeneratorPause, c.describeLag(index))
 			summary.GeneratorOverloaded = true
+			laggedWorkers = append(laggedWorkers, index)
 		}
 		summary.SchedulingLagP99Ms = max(summary.SchedulingLagP99Ms, lag.P99.Seconds()*1000)
 		summary.SchedulingLagMaxMs = max(summary.SchedulingLagMaxMs, lag.Max.Seconds()*1000)
 	}
+	return laggedWorkers
+}
+
+func (c *coordinator) describeLag(workerIndex int) string {
+	if c.monitor == nil {
+		return ""
+	}
+	return "; " + c.monitor.describeWorstLag(workerIndex, int(c.plan.Scenario.Duration/sampleInterval))
 }
 
 func (c *coordinator) takeSampleAt(ctx context.Context, instant time.Time) (*sample, error) {

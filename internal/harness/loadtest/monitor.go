@@ -3,6 +3,7 @@ package loadtest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -73,7 +74,9 @@ func (m *monitor) takeSample(ctx context.Context) (*sample, error) {
 		}
 		next := reading{localcluster.Stats{Usage: report.Usage}, takenAt}
 		if previous, found := m.replaceReading(formatWorkerName(index), next); found {
-			current.workerCores = append(current.workerCores, current.addUsage(HostWorker, previous, next))
+			load := current.addUsage(HostWorker, previous, next)
+			load.Lag = report.RecentLag
+			current.workerLoads = append(current.workerLoads, load)
 		}
 		current.values[lagSeries] = max(current.values[lagSeries], report.RecentLag.Seconds()*1000)
 	}
@@ -106,6 +109,21 @@ func (m *monitor) replaceReading(name string, next reading) (reading, bool) {
 		previous.Stats = localcluster.Stats{}
 	}
 	return previous, !previous.takenAt.IsZero()
+}
+
+// describeWorstLag returns the load of a worker in the sample, of the last sampleCount, in which it lagged most.
+func (m *monitor) describeWorstLag(workerIndex, sampleCount int) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var worst workerLoad
+	worstIndex := 0
+	for index, sample := range m.samples[max(0, len(m.samples)-sampleCount):] {
+		if workerIndex < len(sample.workerLoads) && sample.workerLoads[workerIndex].Lag > worst.Lag {
+			worst, worstIndex = sample.workerLoads[workerIndex], index
+		}
+	}
+	return fmt.Sprintf("at %d s it used %.2f cores and waited for %.2f, and its machine was %.0f%% busy and %.0f%% stolen",
+		worstIndex, worst.Cores, worst.RunQueueCores, 100*worst.busyShare, 100*worst.StolenShare)
 }
 
 // listRecentSentBytes returns what each of nodes has sent in the last 10 s.

@@ -18,9 +18,11 @@ import (
 
 // nodeState is the sum of the effects on one node at one instant.
 type nodeState struct {
-	crashed, paused bool
+	// killed differs from crashed in that the kernel resets the connections.
+	crashed, killed, paused, draining bool
 	// peerLoss is the share of packets lost to and from peers.
-	peerLoss float64
+	peerLoss  float64
+	peerDelay time.Duration
 	// disk is what a crashed node will start from.
 	disk scenario.Disk
 }
@@ -37,8 +39,9 @@ type nodeFault struct {
 type nodeFaultInjector struct {
 	*coordinator
 	// active is ordered by start, so that a later effect replaces an earlier one.
-	active []nodeFault
-	states map[*localcluster.Node]nodeState
+	active        []nodeFault
+	states        map[*localcluster.Node]nodeState
+	isStorageDown bool
 	// relayFaults tells the oracle when each relay really could not carry packets.
 	relayFaults []oracle.RelayFault
 }
@@ -77,9 +80,10 @@ func (f *nodeFaultInjector) injectFaults(ctx context.Context) error {
 
 // listCandidates returns the nodes among which event picks.
 func (f *nodeFaultInjector) listCandidates(event *scenario.Event) []*localcluster.Node {
-	return slices.DeleteFunc(f.cluster.ListNodes(), func(node *localcluster.Node) bool {
-		hasRole := event.Role == scenario.RoleAll || node.IsRelay == (event.Role == scenario.RoleRelay)
-		return !hasRole || event.Region != 0 && event.Region != node.Endpoint.Region
+	return slices.DeleteFunc(f.cluster.ListAllNodes(), func(node *localcluster.Node) bool {
+		hasRole := event.Role == scenario.RoleAll ||
+			node.IsRelay == (event.Role == scenario.RoleRelay) && node.IsSFU == (event.Role == scenario.RoleSFU)
+		return !hasRole || event.Role == scenario.RoleStorage || event.Region != 0 && event.Region != node.Endpoint.Region
 	})
 }
 
@@ -90,7 +94,7 @@ func (f *nodeFaultInjector) copyDisks(ctx context.Context) error {
 			continue
 		}
 		for _, node := range f.listCandidates(&event) {
-			if node.IsRelay {
+			if node.IsRelay || node.IsSFU {
 				continue
 			}
 			if err := node.CopyDisk(ctx); err != nil {
@@ -105,6 +109,9 @@ func (f *nodeFaultInjector) beginFault(ctx context.Context, occurrence *scenario
 	event, candidates := occurrence.Event, f.listCandidates(occurrence.Event)
 	fault := nodeFault{Occurrence: occurrence}
 	var names []string
+	if isStorageFault(fault) {
+		names = []string{string(event.Role)}
+	}
 	for _, index := range f.plan.PickNodes(occurrence, f.monitor.listRecentSentBytes(candidates)) {
 		fault.nodes, names = append(fault.nodes, candidates[index]), append(names, candidates[index].Name)
 	}
@@ -128,6 +135,8 @@ func (f *nodeFaultInjector) endFaults(ctx context.Context, instant time.Duration
 	return errors.Join(err, f.applyStates(ctx))
 }
 
+func isStorageFault(fault nodeFault) bool { return fault.Event.Role == scenario.RoleStorage }
+
 func resolveNodeStates(faults []nodeFault) map[*localcluster.Node]nodeState {
 	states := map[*localcluster.Node]nodeState{}
 	for _, fault := range faults {
@@ -135,13 +144,18 @@ func resolveNodeStates(faults []nodeFault) map[*localcluster.Node]nodeState {
 			state, event := states[node], fault.Event
 			state.crashed = state.crashed || event.Kind == scenario.NodeCrash
 			state.paused = state.paused || event.Kind == scenario.NodePause
-			if event.Kind == scenario.NodeCrash && event.Disk != scenario.DiskKept && !node.IsRelay {
+			state.killed = state.killed || event.Kind == scenario.NodeKill
+			state.draining = state.draining || event.Kind == scenario.NodeDrain
+			if event.Kind == scenario.NodeCrash && event.Disk != scenario.DiskKept && !node.IsRelay && !node.IsSFU {
 				state.disk = event.Disk
 			}
 			if state.crashed {
 				state.peerLoss = 1 // The kernel of a crashed machine answers nothing either.
 			} else if event.TowardPeers {
 				state.peerLoss = event.Loss
+			}
+			if event.Kind == scenario.NodeDelay {
+				state.peerDelay = event.Delay
 			}
 			states[node] = state
 		}
@@ -151,9 +165,15 @@ func resolveNodeStates(faults []nodeFault) map[*localcluster.Node]nodeState {
 
 // applyStates moves every node to the state that the active faults require.
 func (f *nodeFaultInjector) applyStates(ctx context.Context) error {
+	if isDown := slices.ContainsFunc(f.active, isStorageFault); isDown != f.isStorageDown {
+		if err := f.cluster.SetStorageDown(isDown); err != nil {
+			return err
+		}
+		f.isStorageDown = isDown
+	}
 	previous, next := f.states, resolveNodeStates(f.active)
 	f.states = next
-	changed := slices.DeleteFunc(f.cluster.ListNodes(), func(node *localcluster.Node) bool {
+	changed := slices.DeleteFunc(f.cluster.ListAllNodes(), func(node *localcluster.Node) bool {
 		return previous[node] == next[node]
 	})
 	if len(changed) == 0 {
@@ -167,13 +187,13 @@ func (f *nodeFaultInjector) applyStates(ctx context.Context) error {
 		return err
 	}
 	for _, node := range changed {
-		if node.IsRelay {
-			f.recordRelayState(node.Index, next[node])
+		if node.IsRelay || node.IsSFU {
+			f.recordRelayState(node, next[node])
 		}
 	}
 	var losses []localcluster.EndpointLoss
 	for node, state := range next {
-		losses = append(losses, localcluster.EndpointLoss{Endpoint: node.Endpoint, Loss: state.peerLoss})
+		losses = append(losses, localcluster.EndpointLoss{Endpoint: node.Endpoint, Loss: state.peerLoss, Delay: state.peerDelay})
 	}
 	return f.workers.broadcast(ctx, "SetNodeLosses", losses)
 }
@@ -181,8 +201,11 @@ func (f *nodeFaultInjector) applyStates(ctx context.Context) error {
 // changeProcessState makes a crash silent: the process is stopped, and is killed
 // only when it restarts, because killing it resets its connections.
 func changeProcessState(ctx context.Context, node *localcluster.Node, previous, next nodeState) error {
+	if next.killed {
+		return node.Kill(ctx)
+	}
 	stopped := previous.crashed || previous.paused
-	if previous.crashed && !next.crashed {
+	if previous.killed || previous.crashed && !next.crashed {
 		err := node.Kill(ctx)
 		if err == nil && previous.disk != "" {
 			err = node.ReplaceDisk(ctx, previous.disk)
@@ -196,23 +219,30 @@ func changeProcessState(ctx context.Context, node *localcluster.Node, previous, 
 	case mustStop && !stopped:
 		return node.Pause(ctx)
 	case stopped && !mustStop:
-		return node.Resume(ctx)
+		if err := node.Resume(ctx); err != nil {
+			return err
+		}
+	case mustStop:
+		return nil
+	}
+	if node.IsSFU {
+		return node.SetDraining(ctx, next.draining)
 	}
 	return nil
 }
 
-func (f *nodeFaultInjector) recordRelayState(relay int, state nodeState) {
+func (f *nodeFaultInjector) recordRelayState(node *localcluster.Node, state nodeState) {
 	now := time.Since(f.timeZero)
 	for index := range f.relayFaults {
-		if fault := &f.relayFaults[index]; fault.Relay == relay {
+		if fault := &f.relayFaults[index]; fault.Relay == node.Index && fault.IsSFU == node.IsSFU {
 			fault.End = min(fault.End, now)
 		}
 	}
-	if state.paused {
+	if state.paused || state.killed {
 		state.peerLoss = 1
 	}
 	if state.peerLoss > 0 {
 		interval := scenario.Interval{Start: now, End: clock.Never}
-		f.relayFaults = append(f.relayFaults, oracle.RelayFault{Interval: interval, Relay: relay, Loss: state.peerLoss})
+		f.relayFaults = append(f.relayFaults, oracle.RelayFault{Interval: interval, Relay: node.Index, IsSFU: node.IsSFU, Loss: state.peerLoss})
 	}
 }

@@ -93,6 +93,9 @@ func (o *Options) checkExistingCluster(plan *scenario.Plan) error {
 			return fmt.Errorf("events[%d]: %s cannot act on an existing cluster", event.Index, event.Kind)
 		}
 	}
+	if plan.Scenario.HasGroupCalls() {
+		return errors.New("group calls need a cluster that the run starts")
+	}
 	if len(plan.Regions) > 0 {
 		return errors.New("the regions of an existing cluster cannot be set")
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/loadtest/worker"
 )
 
@@ -53,7 +52,6 @@ func writePausingTrace(t *testing.T, path string, meanKbps float64, pauses map[i
 // The repository cannot include the recordings. These traces have the mean rates of AT&T's, and pauses as many and as long.
 func TestPausingUplinkMeetsTheFreezeGoal(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "FAIL    mean excess_freeze_s")
 	options := Options{
 		Workload:       worker.Workload{Scenario: []byte(pausingUplinkScenario), Scale: 1, ByteScale: 0.01},
 		TraceDirectory: t.TempDir(), VirtualTime: true,

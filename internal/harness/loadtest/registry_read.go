@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/calls"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/history/registrystate"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/server/registry"
 )
 
@@ -18,10 +20,13 @@ const (
 )
 
 // readRegistry returns an empty state for a session that the registry does not know.
-func (c *coordinator) readRegistry(ctx context.Context, session int) (*history.RegistryState, error) {
+func (c *coordinator) readRegistry(ctx context.Context, session int, side scenario.Side) (*history.RegistryState, error) {
 	ctx, cancel := context.WithTimeout(ctx, registryReadTimeout)
 	defer cancel()
 	id := c.assignment.FormatSessionID(session)
+	if c.plan.IsGroupCall(session) {
+		id = calls.FormatLegID(id, side, c.assignment.Target.ShardCount)
+	}
 	for index := session; ; index++ {
 		state, err := c.readSession(ctx, id, index)
 		if err == nil {

@@ -32,6 +32,7 @@ const (
 	HostWorker    HostRole = "worker"
 	HostSignaling HostRole = "signaling"
 	HostRelay     HostRole = "relay"
+	HostSFU       HostRole = "sfu"
 )
 
 // RemoteOptions make a coordinator wait for hosts that run [Join], instead of
@@ -79,7 +80,7 @@ func acceptHosts(ctx context.Context, options *RemoteOptions,
 
 	hosts := map[HostRole][]remoteHost{}
 	countMissing := func(role HostRole) int { return expected[role] - len(hosts[role]) }
-	for countMissing(HostWorker)+countMissing(HostSignaling)+countMissing(HostRelay) > 0 {
+	for countMissing(HostWorker)+countMissing(HostSignaling)+countMissing(HostRelay)+countMissing(HostSFU) > 0 {
 		select {
 		case host := <-arrivals:
 			if countMissing(host.Role) == 0 {
@@ -89,8 +90,8 @@ func acceptHosts(ctx context.Context, options *RemoteOptions,
 			context.AfterFunc(ctx, func() { host.conn.Close() })
 			hosts[host.Role] = append(hosts[host.Role], host)
 		case <-waitCtx.Done():
-			return nil, fmt.Errorf("%d workers, %d signaling nodes and %d relays have not joined: %w",
-				countMissing(HostWorker), countMissing(HostSignaling), countMissing(HostRelay), waitCtx.Err())
+			return nil, fmt.Errorf("%d workers, %d signaling nodes, %d relays and %d SFUs have not joined: %w",
+				countMissing(HostWorker), countMissing(HostSignaling), countMissing(HostRelay), countMissing(HostSFU), waitCtx.Err())
 		}
 	}
 	return hosts, nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/balance"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/localcluster"
 	"github.com/galewright/galewright/internal/wire"
@@ -17,9 +18,16 @@ type sample struct {
 	joinedCount int
 	// sentBytes has the nodes that answered.
 	sentBytes map[*localcluster.Node]int64
-	// workerCores is indexed by worker, and empty in the first sample.
-	workerCores []float64
+	// workerLoads is indexed by worker, and empty in the first sample.
+	workerLoads []workerLoad
 	values      map[seriesKey]float64
+}
+
+// workerLoad is that of one worker during a sample.
+type workerLoad struct {
+	balance.Load
+	// busyShare is that of all CPUs of its machine.
+	busyShare float64
 }
 
 type seriesKey struct{ chart, name string }
@@ -47,6 +55,11 @@ func (s *sample) addNode(node *localcluster.Node, previous, next reading) {
 			s.values[seriesKey{group + " (per second)", name}] += float64(total-previous.Counters[group][name]) / seconds
 		}
 	}
+	if node.IsSFU {
+		s.addUsage(HostSFU, previous, next)
+		s.addValue(seriesKey{"Legs of group calls", "all SFUs"}, "busiest SFU", float64(next.LegCount))
+		return
+	}
 	if !node.IsRelay {
 		s.addUsage(HostSignaling, previous, next)
 		s.values[admissionSeries] += float64(next.AdmissionCount-previous.AdmissionCount) / seconds
@@ -62,14 +75,33 @@ func (s *sample) addNode(node *localcluster.Node, previous, next reading) {
 		float64(next.DroppedPacketCount-previous.DroppedPacketCount) / seconds
 }
 
-func (s *sample) addUsage(role HostRole, previous, next reading) (cores float64) {
+func (s *sample) addUsage(role HostRole, previous, next reading) (load workerLoad) {
+	// A process at its descriptor limit cannot read /proc. A new process follows a reading without a ProcessID.
+	if next.CPUTime == 0 || previous.CPUTime == 0 && previous.ProcessID != 0 {
+		return load
+	}
 	total, maximum := string(role)+" total", string(role)+" maximum"
 	interval := float64(next.takenAt.Sub(previous.takenAt))
-	cores = float64(next.CPUTime-previous.CPUTime) / interval
-	s.addValue(seriesKey{cpuChart, total}, maximum, cores)
+	load.Cores = float64(next.CPUTime-previous.CPUTime) / interval
+	if previous.RunQueueTime > 0 {
+		// The sum falls when a thread exits.
+		load.RunQueueCores = float64(max(0, next.RunQueueTime-previous.RunQueueTime)) / interval
+	}
+	s.addValue(seriesKey{cpuChart, total}, maximum, load.Cores)
+	s.addValue(seriesKey{"Waiting for a CPU (threads)", total}, maximum, load.RunQueueCores)
+	if before, after := previous.Machine, next.Machine; before.Total > 0 && after.Total > before.Total {
+		elapsed := after.Total - before.Total
+		load.busyShare, load.StolenShare = (after.Busy-before.Busy)/elapsed, (after.Stolen-before.Stolen)/elapsed
+		for name, share := range map[string]float64{
+			"busy": load.busyShare, "stolen": load.StolenShare, "disk wait": (after.DiskWait - before.DiskWait) / elapsed,
+		} {
+			key := seriesKey{"CPUs of the most loaded machine (share)", string(role) + " " + name}
+			s.values[key] = max(s.values[key], share)
+		}
+	}
 	s.values[seriesKey{"CPU in the kernel (cores)", total}] += float64(next.SystemTime-previous.SystemTime) / interval
 	s.addValue(seriesKey{memoryChart, total}, maximum, float64(next.ResidentBytes)/1e6)
-	return cores
+	return load
 }
 
 // addValue adds the value of one process to a sum, and to a maximum in the same chart.

@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -73,9 +74,10 @@ func (c *coordinator) waitForHosts(ctx context.Context) (map[HostRole][]remoteHo
 	expected := map[HostRole]int{HostWorker: c.options.WorkerCount}
 	if c.options.Existing == nil {
 		expected[HostSignaling], expected[HostRelay] = c.plan.Cluster.SignalingCount, c.plan.Cluster.RelayCount
+		expected[HostSFU] = c.plan.Cluster.SFUCount
 	}
-	c.progress.Printf("waiting on %s for %d workers, %d signaling nodes and %d relays",
-		c.options.Remote.Listener.Addr(), expected[HostWorker], expected[HostSignaling], expected[HostRelay])
+	c.progress.Printf("waiting on %s for %d workers, %d signaling nodes, %d relays and %d SFUs",
+		c.options.Remote.Listener.Addr(), expected[HostWorker], expected[HostSignaling], expected[HostRelay], expected[HostSFU])
 	return acceptHosts(ctx, c.options.Remote, expected)
 }
 
@@ -118,12 +120,13 @@ func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]rem
 	planned := c.plan.Cluster
 	c.progress.Printf("starting %d signaling nodes and %d relays", planned.SignalingCount, planned.RelayCount)
 	c.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		SignalingCount: planned.SignalingCount, RelayCount: planned.RelayCount,
-		SignalingHosts: listConns(HostSignaling), RelayHosts: listConns(HostRelay),
+		SignalingCount: planned.SignalingCount, RelayCount: planned.RelayCount, SFUCount: planned.SFUCount,
+		SignalingHosts: listConns(HostSignaling), RelayHosts: listConns(HostRelay), SFUHosts: listConns(HostSFU),
 		DataDirectory: c.options.DataDirectory, LogDirectory: c.options.LogDirectory,
 		Settings: localcluster.Settings{
 			AdmissionPerSecond: planned.AdmissionPerSecond, RelayMbps: planned.RelayMbps,
 			Regions: c.plan.Regions, EnableClientTLS: c.options.TLS,
+			SFU:               &localcluster.SFULoadSettings{MaxLegCount: planned.SFULegCount, UsesWebRTC: c.options.UsesWebRTCInCalls()},
 			ChargeElidedBytes: true, PeerNetworks: c.workers.peerNetworks, LogLevel: c.options.LogLevel,
 			EnableNodeLoss: slices.ContainsFunc(c.plan.Scenario.Events, func(event scenario.Event) bool {
 				return event.Kind == scenario.NodeLoss && !event.TowardPeers
@@ -133,10 +136,13 @@ func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]rem
 	if err != nil {
 		return err
 	}
+	if !c.cluster.HasStorage() && slices.ContainsFunc(c.plan.Sessions, func(s scenario.Session) bool { return s.SendsFiles && c.plan.IsGroupCall(s.Index) }) {
+		return errors.New("the files of group calls need all nodes on one machine, or --virtual-time")
+	}
 	target := &c.assignment.Target
 	target.URLs, target.TokenKey = c.cluster.ListURLs(), c.cluster.GetTokenKey()
-	target.TLSSecret = c.cluster.GetPeerTLSSecret()
-	c.monitor.nodes = c.cluster.ListNodes()
+	target.TLSSecret, target.StorageDirectory = c.cluster.GetPeerTLSSecret(), c.cluster.GetStorageDirectory()
+	target.ShardCount, c.monitor.nodes = c.cluster.GetShardCount(), c.cluster.ListAllNodes()
 	for _, node := range c.monitor.nodes {
 		target.Networks = append(target.Networks, node.Endpoint.GetNetwork())
 		if node.Endpoint.Region != 0 {
@@ -144,6 +150,8 @@ func (c *coordinator) startCluster(ctx context.Context, hosts map[HostRole][]rem
 		}
 		if node.IsRelay {
 			target.Relays = append(target.Relays, node.Endpoint)
+		} else if node.IsSFU {
+			target.SFUs = append(target.SFUs, node.Endpoint)
 		}
 	}
 	return nil

@@ -37,9 +37,8 @@ func runOnVirtualTime(ctx context.Context, options Options, plan *scenario.Plan)
 					return context.Cause(ctx)
 				}
 				reply := worker.Evaluation{Results: new(report.Results), Histories: map[int]*history.Session{}}
-				for position, session := range simulated.RunSite(site.Index) {
-					index := site.Sessions[position]
-					session.Labels, reply.Histories[index] = labels[index], session
+				for position, session := range simulated.RunSite(site.Index, labels) {
+					reply.Histories[site.Sessions[position]] = session
 					if err := reply.Results.AddSession(run, session); err != nil {
 						return err
 					}

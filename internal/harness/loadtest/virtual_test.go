@@ -33,5 +33,5 @@ func TestVirtualTimeRefusesEventsThatItLacks(t *testing.T) {
 	options.VirtualTime = true
 	_, err := Run(t.Context(), options)
 	require.ErrorAs(t, err, new(*InputError))
-	require.ErrorContains(t, err, "events[2]: peer_set")
+	require.ErrorContains(t, err, "events[3]: peer_file_edit")
 }

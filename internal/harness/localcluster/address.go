@@ -18,13 +18,14 @@ const (
 	meshPort
 	relayControlPort
 	adminPort
+	sfuControlPort
 )
 
 // Endpoint holds the addresses of one node. They do not change when it restarts.
 type Endpoint struct {
 	// Base is the first address of the node's block of ports.
 	Base netip.AddrPort
-	// MinRelayedPort and MaxRelayedPort bound a relay's allocations, inclusively.
+	// MinRelayedPort and MaxRelayedPort bound a relay's allocations or the sockets of an SFU's legs, inclusively.
 	MinRelayedPort, MaxRelayedPort uint16
 	// Region is 0 in a cluster without regions.
 	Region int

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"runtime"
@@ -57,6 +58,8 @@ type Settings struct {
 	EnableRelayTLS bool
 	// EnableClientTLS makes signaling nodes serve peers over TLS.
 	EnableClientTLS bool
+	// SFU is nil outside load tests.
+	SFU *SFULoadSettings
 	// PeerNetworks are the networks, besides loopback, to which relays may forward.
 	PeerNetworks []netip.Prefix
 	LogLevel     slog.Level
@@ -65,20 +68,21 @@ type Settings struct {
 // Config configures a [Cluster].
 type Config struct {
 	Settings
-	SignalingCount, RelayCount int
+	// SFUs keep no data, so SFUCount may differ from the last start.
+	SignalingCount, RelayCount, SFUCount int
 	// DataDirectory holds the cluster's secrets, its addresses and the data of its
 	// local nodes. A cluster that starts on it again has the same sessions and URLs.
 	DataDirectory string
 	// LogDirectory gets one file per local node. It defaults to DataDirectory.
 	LogDirectory string
-	// SignalingHosts and RelayHosts are connections to supervisors on other machines,
+	// SignalingHosts, RelayHosts and SFUHosts are connections to supervisors on other machines,
 	// one per node. Nodes without one run on loopback. The cluster closes them.
-	SignalingHosts, RelayHosts []io.ReadWriteCloser
+	SignalingHosts, RelayHosts, SFUHosts []io.ReadWriteCloser
 }
 
 // Cluster is a running cluster. Its methods are safe for concurrent use.
 type Cluster struct {
-	Signaling, Relays []*Node
+	Signaling, Relays, SFUs []*Node
 
 	settings    Settings
 	directory   string
@@ -96,6 +100,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("localcluster: %w", err)
 	}
+	manifest.SFUs = append(manifest.SFUs, make([]Endpoint, config.SFUCount)...)[:config.SFUCount]
 	manifest.assignRegions(config.Regions)
 	c := &Cluster{settings: config.Settings, directory: config.DataDirectory, manifest: manifest}
 	c.connectSupervisors(config)
@@ -111,7 +116,7 @@ func (c *Cluster) connectSupervisors(config Config) {
 		config.LogDirectory = config.DataDirectory
 	}
 	environment := []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxLocalThreadCount))}
-	connectRole := func(isRelay bool, addresses []netip.Addr, hosts []io.ReadWriteCloser) (nodes []*Node) {
+	connectRole := func(kind Kind, addresses []netip.Addr, hosts []io.ReadWriteCloser) (nodes []*Node) {
 		hosts = slices.Clone(hosts)
 		for index, address := range addresses {
 			if index == len(hosts) {
@@ -124,15 +129,16 @@ func (c *Cluster) connectSupervisors(config Config) {
 				hosts = append(hosts, near)
 			}
 			nodes = append(nodes, &Node{
-				Name: formatNodeName(isRelay, index), IsRelay: isRelay, Index: index,
+				Name: formatNodeName(kind, index), IsRelay: kind == kindRelay, IsSFU: kind == kindSFU, kind: kind, Index: index,
 				cluster: c, supervisor: subprocess.NewClient(hosts[index]),
 			})
 		}
 		return nodes
 	}
-	addresses := listLoopbackAddresses(config.SignalingCount + config.RelayCount)
-	c.Signaling = connectRole(false, addresses[:config.SignalingCount], config.SignalingHosts)
-	c.Relays = connectRole(true, addresses[config.SignalingCount:], config.RelayHosts)
+	addresses := listLoopbackAddresses(config.SignalingCount + config.RelayCount + config.SFUCount)
+	c.Signaling = connectRole(kindSignaling, addresses[:config.SignalingCount], config.SignalingHosts)
+	c.Relays = connectRole(kindRelay, addresses[config.SignalingCount:][:config.RelayCount], config.RelayHosts)
+	c.SFUs = connectRole(kindSFU, addresses[config.SignalingCount+config.RelayCount:], config.SFUHosts)
 }
 
 func (c *Cluster) startNodes(ctx context.Context) error {
@@ -157,13 +163,16 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 
 func (c *Cluster) reserveEndpoints(ctx context.Context) error {
 	err := c.visitNodes(ctx, func(node *Node, ctx context.Context) (err error) {
-		endpoint := c.manifest.getEndpoint(node.IsRelay, node.Index)
+		endpoint := c.manifest.getEndpoint(node.kind, node.Index)
 		endpoint.Base, err = subprocess.Call[netip.AddrPort](ctx, node.supervisor, "Reserve", *endpoint)
 		return node.wrapError(err)
 	})
 	assignRelayedPorts(c.manifest.Relays)
-	for _, node := range c.ListNodes() {
-		node.Endpoint = *c.manifest.getEndpoint(node.IsRelay, node.Index)
+	for index := range c.manifest.SFUs {
+		c.manifest.SFUs[index].MinRelayedPort, c.manifest.SFUs[index].MaxRelayedPort = firstEphemeralPort, math.MaxUint16
+	}
+	for _, node := range c.ListAllNodes() {
+		node.Endpoint = *c.manifest.getEndpoint(node.kind, node.Index)
 	}
 	return err
 }
@@ -171,7 +180,7 @@ func (c *Cluster) reserveEndpoints(ctx context.Context) error {
 // visitNodes calls visit for all nodes concurrently and returns the first error.
 func (c *Cluster) visitNodes(ctx context.Context, visit func(*Node, context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, node := range c.ListNodes() {
+	for _, node := range c.ListAllNodes() {
 		group.Go(func() error { return visit(node, ctx) })
 	}
 	return group.Wait()
@@ -179,7 +188,7 @@ func (c *Cluster) visitNodes(ctx context.Context, visit func(*Node, context.Cont
 
 // Close kills every node. It waits for the exit of those on this machine.
 func (c *Cluster) Close() {
-	for _, node := range c.ListNodes() {
+	for _, node := range c.ListAllNodes() {
 		node.supervisor.Close()
 	}
 	c.supervisors.Wait()
@@ -187,6 +196,12 @@ func (c *Cluster) Close() {
 
 // ListNodes returns the signaling nodes, then the relays.
 func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Signaling, c.Relays) }
+
+// ListAllNodes adds the SFUs to [Cluster.ListNodes].
+func (c *Cluster) ListAllNodes() []*Node { return slices.Concat(c.ListNodes(), c.SFUs) }
+
+// GetShardCount returns that of the registry.
+func (c *Cluster) GetShardCount() int { return shardsPerNode * len(c.Signaling) }
 
 // ListURLs returns the client URL of each signaling node, with its region if it has one.
 func (c *Cluster) ListURLs() []string {

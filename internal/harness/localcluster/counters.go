@@ -23,6 +23,7 @@ func (h *harness) listSignalingCounters(gateway *nodewire.GatewayStats) Counters
 			"sockets refused for overload": gateway.GetOverloadErrors(),
 			"log syncs":                    log.Syncs,
 		},
+		"Milliseconds in log writes and syncs": {"all signaling nodes": uint64(log.WriteTime.Milliseconds())},
 		"Bytes written by signaling nodes": {
 			"to the log":          log.WrittenBytes,
 			"to nodes and relays": uint64(h.sentBytes.Load()),
@@ -35,5 +36,6 @@ func listRelayCounters(stats relay.Stats) Counters {
 	return Counters{
 		"Nominal packets forwarded": {"all relays": stats.ForwardedPackets},
 		"Relay allocations created": {"all relays": stats.AllocationsCreated},
+		"Ticket paths opened":       {"all relays": stats.Tickets.GrantCount},
 	}
 }

@@ -8,11 +8,21 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/psktls"
+	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
 // GetAPIKey returns a key with full access to every admin listener.
 func (c *Cluster) GetAPIKey() string { return c.manifest.deriveAPIKey() }
+
+// NewAPIClient returns a client of all signaling nodes.
+func (c *Cluster) NewAPIClient() (*api.Client, error) {
+	var urls []string
+	for _, node := range c.Signaling {
+		urls = append(urls, node.GetAdminURL())
+	}
+	return api.NewClient(urls, c.GetAPIKey(), nil)
+}
 
 func (m *Manifest) deriveAPIKey() string { return m.deriveSecret("api-key:") }
 

@@ -61,7 +61,7 @@ func (s *supervisor) ReadGrantLog(_ subprocess.Empty, log *GrantLog) error {
 	}
 }
 
-// ListGrants returns every admission that a signaling node has granted. Times are
+// ListGrants returns every admission that the node has granted. Times are
 // on this machine's clock, and all early by the one-way latency of the call.
 func (n *Node) ListGrants(ctx context.Context) ([]Grant, error) {
 	calledAt := time.Now()

@@ -18,11 +18,13 @@ import (
 	"github.com/galewright/galewright/internal/platform/network/bundle"
 	"github.com/galewright/galewright/internal/server/admin"
 	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/files"
 	"github.com/galewright/galewright/internal/server/gctuning"
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/replication/volatilefs"
+	"github.com/galewright/galewright/internal/server/sfu"
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/server/tcp"
 	"github.com/galewright/galewright/internal/wire/token"
@@ -38,17 +40,20 @@ var NodeProgram = &subprocess.Program{Name: "harness-node", NewService: func() a
 type NodeSpec struct {
 	Settings Settings
 	Manifest Manifest
-	IsRelay  bool
+	Kind     Kind
 	Index    int
 	Losses   []EndpointLoss
 	// Directory is set by the supervisor.
 	Directory string
 }
 
-// harness is the RPC service of a node's process. Start sets one of signaling and relay.
+// harness is the RPC service of a node's process. Start sets one of signaling, relay and sfu.
 type harness struct {
-	signaling      *signaling.Node
-	relay          *relay.Server
+	signaling *signaling.Node
+	relay     *relay.Server
+	sfu       *sfu.Server
+	// sfuHost is the network of the legs in a load test, or nil.
+	sfuHost        *netem.Host
 	signalingCount int
 	losses         atomic.Pointer[[]EndpointLoss]
 	// sentBytes counts what a signaling node writes to other nodes.
@@ -65,7 +70,10 @@ func (h *harness) Start(spec NodeSpec, _ *subprocess.Empty) error {
 	if err := errors.Join(tlsErr, dialErr); err != nil {
 		return err
 	}
-	if spec.IsRelay {
+	if spec.Kind == kindSFU {
+		return h.startSFU(spec, nodeTLS, dial)
+	}
+	if spec.Kind == kindRelay {
 		return h.startRelay(spec, nodeTLS, dial)
 	}
 	return h.startSignaling(spec, nodeTLS, dial)
@@ -75,14 +83,14 @@ func (h *harness) Start(spec NodeSpec, _ *subprocess.Empty) error {
 func (h *harness) newDialer(spec NodeSpec) (tcp.DialFunc, error) {
 	dial := new(net.Dialer).DialContext
 	if spec.Settings.EnableNodeLoss || len(spec.Settings.Regions) > 1 {
-		region := spec.Manifest.getEndpoint(spec.IsRelay, spec.Index).Region
+		region := spec.Manifest.getEndpoint(spec.Kind, spec.Index).Region
 		getDelay := NewDelayFunc(spec.Settings.Regions, spec.Manifest.Signaling)
 		var networks []netip.Prefix
 		for _, endpoint := range spec.Manifest.Signaling {
 			networks = append(networks, endpoint.GetNetwork())
 		}
 		dialer, err := netem.NewLossyDialer(
-			func(remote netip.AddrPort) float64 { return FindLoss(*h.losses.Load(), remote) },
+			func(remote netip.AddrPort) float64 { return FindLoss(*h.losses.Load(), remote).Loss },
 			func(remote netip.AddrPort) time.Duration { return getDelay(region, remote) },
 			networks,
 		)
@@ -120,6 +128,12 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 	if err != nil {
 		return err
 	}
+	var sfuListener net.Listener
+	if len(spec.Manifest.SFUs) > 0 {
+		if sfuListener, err = net.Listen("tcp", endpoint.getAddress(sfuControlPort).String()); err != nil {
+			return err
+		}
+	}
 	var members []replication.Member
 	for index, member := range spec.Manifest.Signaling {
 		members = append(
@@ -128,6 +142,10 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 		)
 	}
 	server, err := spec.Manifest.newAdminServer(endpoint)
+	if err != nil {
+		return err
+	}
+	bucket, err := spec.openBucket()
 	if err != nil {
 		return err
 	}
@@ -143,6 +161,8 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 		ClientListener: listeners[0],
 		MeshListener:   countingListener{listeners[1], &h.sentBytes},
 		RelayListener:  countingListener{listeners[2], &h.sentBytes},
+		SFUListener:    sfuListener,
+		Storage:        files.Storage{Bucket: bucket},
 		ClientURL:      endpoint.getClientURL(spec.Settings),
 		ClientTLS:      clientTLS,
 		Keys:           keys,
@@ -172,7 +192,7 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFu
 		return err
 	}
 	config := relay.Config{
-		ID:        formatNodeName(true, spec.Index),
+		ID:        formatNodeName(kindRelay, spec.Index),
 		Region:    FormatRegionName(endpoint.Region),
 		Addresses: []relay.Address{{Listen: endpoint.getAddress(clientPort)}}, TCPListener: listeners[0],
 		MinPort: endpoint.MinRelayedPort, MaxPort: endpoint.MaxRelayedPort,
@@ -183,6 +203,9 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFu
 	for _, node := range spec.Manifest.Signaling {
 		config.SignalingAddresses = append(config.SignalingAddresses, node.getAddress(relayControlPort).String())
 	}
+	for _, node := range spec.Manifest.SFUs {
+		config.TrustedNetworks = append(config.TrustedNetworks, node.GetNetwork())
+	}
 	if spec.Settings.EnableRelayTLS {
 		relayTLS, err := NewPeerTLS(spec.Manifest.derivePeerTLSSecret())
 		if err != nil {
@@ -190,6 +213,12 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFu
 		}
 		config.TCPListener, config.TLSListener = nil, tls.NewListener(listeners[0], relayTLS)
 	}
+	logGrant, err := openGrantLog(spec.Directory)
+	if err != nil {
+		return err
+	}
+	config.TicketSeed = []byte(spec.Manifest.deriveSecret("tickets:"))
+	config.Simulation.OnTicketGrant = func(grantedAt time.Time) { logGrant(grantedAt, 0) }
 	if spec.Settings.ChargeElidedBytes {
 		config.Simulation.MeasurePayload = bundle.Measure
 	}
@@ -211,6 +240,14 @@ func (h *harness) SetLosses(losses []EndpointLoss, _ *subprocess.Empty) error {
 func (h *harness) GetStats(_ subprocess.Empty, stats *Stats) error {
 	*stats = Stats{Usage: subprocess.GetUsage(), ProcessID: os.Getpid(), SentBytes: h.sentBytes.Load()}
 	stats.LiveHeapBytes = readLiveHeapBytes()
+	if h.sfu != nil {
+		current := h.sfu.GetStats()
+		stats.Ready, stats.LegCount = current.ControlConnectionCount == h.signalingCount, current.LegCount
+		if h.sfuHost != nil {
+			stats.SentBytes += h.sfuHost.GetCounters().SentBytes
+		}
+		return nil
+	}
 	if h.relay != nil {
 		current := h.relay.GetStats()
 		stats.Ready = current.ControlConnections == h.signalingCount

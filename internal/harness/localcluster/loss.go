@@ -5,24 +5,26 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/harness/subprocess"
 )
 
-// EndpointLoss is the share of packets lost to and from one node.
+// EndpointLoss is the share of packets lost to and from one node, and the one-way delay of the others.
 type EndpointLoss struct {
 	Endpoint Endpoint
 	Loss     float64
+	Delay    time.Duration
 }
 
-// FindLoss returns the loss of the last entry that contains address, or 0.
-func FindLoss(losses []EndpointLoss, address netip.AddrPort) float64 {
+// FindLoss returns the last entry that contains address, or the zero value.
+func FindLoss(losses []EndpointLoss, address netip.AddrPort) EndpointLoss {
 	for _, entry := range slices.Backward(losses) {
 		if entry.Endpoint.Contains(address) {
-			return entry.Loss
+			return entry
 		}
 	}
-	return 0
+	return EndpointLoss{}
 }
 
 type lossRule struct {
@@ -61,7 +63,7 @@ func (c *Cluster) listLosses(source *Node) []EndpointLoss {
 	for _, rule := range c.lossRules {
 		for _, destination := range c.ListNodes() {
 			if slices.Contains(rule.nodes, source) != slices.Contains(rule.nodes, destination) {
-				losses = append(losses, EndpointLoss{destination.Endpoint, rule.loss})
+				losses = append(losses, EndpointLoss{Endpoint: destination.Endpoint, Loss: rule.loss})
 			}
 		}
 	}

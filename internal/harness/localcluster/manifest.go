@@ -29,9 +29,9 @@ var ErrInvalidConfig = errors.New("invalid configuration")
 type Manifest struct {
 	ClusterID string
 	// NodeSecret is the pre-shared key of the mutual TLS between nodes.
-	NodeSecret        string
-	TokenKey          token.Key
-	Signaling, Relays []Endpoint
+	NodeSecret              string
+	TokenKey                token.Key
+	Signaling, Relays, SFUs []Endpoint
 	// Bootstrapped is true once the registry exists. From then on, a node with an
 	// empty disk must catch up instead of creating the registry again.
 	Bootstrapped bool
@@ -43,6 +43,9 @@ func loadManifest(config Config) (Manifest, error) {
 		max(config.SignalingCount, config.RelayCount) > maxNodeCount {
 		return Manifest{}, fmt.Errorf("%w: %d signaling nodes and %d relays, expected 1 to %d of each",
 			ErrInvalidConfig, config.SignalingCount, config.RelayCount, maxNodeCount)
+	}
+	if config.SFUCount < 0 || config.SFUCount > maxNodeCount {
+		return Manifest{}, fmt.Errorf("%w: %d SFUs, expected 0 to %d", ErrInvalidConfig, config.SFUCount, maxNodeCount)
 	}
 	path := filepath.Join(config.DataDirectory, manifestFileName)
 	encoded, err := os.ReadFile(path)
@@ -90,9 +93,6 @@ func (m *Manifest) save(directory string) error {
 	return atomic.WriteFile(filepath.Join(directory, manifestFileName), bytes.NewReader(encoded))
 }
 
-func (m *Manifest) getEndpoint(isRelay bool, index int) *Endpoint {
-	if isRelay {
-		return &m.Relays[index]
-	}
-	return &m.Signaling[index]
+func (m *Manifest) getEndpoint(kind Kind, index int) *Endpoint {
+	return &map[Kind][]Endpoint{kindSignaling: m.Signaling, kindRelay: m.Relays, kindSFU: m.SFUs}[kind][index]
 }

@@ -16,14 +16,24 @@ const supervisorCallTimeout = nodeCallTimeout + 10*time.Second
 
 var errSupervisorSilent = fmt.Errorf("its supervisor has not answered for %s", supervisorCallTimeout)
 
+// Kind is a kind of node, and the start of its name.
+type Kind string
+
+const (
+	kindSignaling Kind = "signaling"
+	kindRelay     Kind = "relay"
+	kindSFU       Kind = "sfu"
+)
+
 // Node controls one node. Its methods are safe for concurrent use.
 type Node struct {
-	Name    string
-	IsRelay bool
-	// Index is the position in [Cluster.Signaling] or [Cluster.Relays].
+	Name           string
+	IsRelay, IsSFU bool
+	// Index is the position in [Cluster.Signaling], [Cluster.Relays] or [Cluster.SFUs].
 	Index    int
 	Endpoint Endpoint
 
+	kind       Kind
 	cluster    *Cluster
 	supervisor *rpc.Client
 
@@ -49,19 +59,19 @@ type Stats struct {
 	// Signaling nodes only.
 	Balanced                                bool
 	AdmissionCount, ResumeCount, QueueDepth int64
+	// SFUs only.
+	LegCount int
 	// Relays only. DroppedPacketCount counts packets over the egress limit.
 	PathCount, AllocationCount, DroppedPacketCount int64
 }
 
-func formatNodeName(isRelay bool, index int) string {
-	if isRelay {
-		return fmt.Sprint("relay-", index+1)
-	}
-	return fmt.Sprint("signaling-", index+1)
-}
+func formatNodeName(kind Kind, index int) string { return fmt.Sprint(kind, "-", index+1) }
 
-// GetURL returns the WebSocket URL of a signaling node, or the TURN URL of a relay.
+// GetURL returns the WebSocket URL of a signaling node, the TURN URL of a relay, or the admin URL of an SFU.
 func (n *Node) GetURL() string {
+	if n.kind == kindSFU {
+		return n.GetAdminURL()
+	}
 	if n.IsRelay {
 		return "turn:" + n.Endpoint.getAddress(clientPort).String()
 	}
@@ -88,7 +98,7 @@ func (n *Node) Restart(ctx context.Context) error {
 	n.running = true
 	return n.callSupervisor(ctx, "Start", NodeSpec{
 		Settings: n.cluster.settings, Manifest: n.cluster.manifest,
-		IsRelay: n.IsRelay, Index: n.Index, Losses: n.cluster.listLosses(n),
+		Kind: n.kind, Index: n.Index, Losses: n.cluster.listLosses(n),
 	})
 }
 
@@ -130,7 +140,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 
 // waitUntilBalanced waits until the replicas of a new cluster have moved to span its regions.
 func (n *Node) waitUntilBalanced(ctx context.Context) error {
-	return n.waitForStats(ctx, func(stats Stats) bool { return n.IsRelay || n.Endpoint.Region == 0 || stats.Balanced })
+	return n.waitForStats(ctx, func(stats Stats) bool { return n.kind != kindSignaling || n.Endpoint.Region == 0 || stats.Balanced })
 }
 
 func (n *Node) waitForStats(ctx context.Context, isReady func(Stats) bool) error {

@@ -21,12 +21,18 @@ func FormatRegionName(region int) string {
 	return fmt.Sprint("region-", region)
 }
 
-// NewDelayFunc returns the function that gives the one-way delay between a region and an address of one of endpoints.
-func NewDelayFunc(regions scenario.Regions, endpoints []Endpoint) func(int, netip.AddrPort) time.Duration {
+// GroupByAddress returns the endpoints at each IP address.
+func GroupByAddress(endpoints []Endpoint) map[netip.Addr][]Endpoint {
 	byAddress := map[netip.Addr][]Endpoint{}
 	for _, endpoint := range endpoints {
 		byAddress[endpoint.Base.Addr()] = append(byAddress[endpoint.Base.Addr()], endpoint)
 	}
+	return byAddress
+}
+
+// NewDelayFunc returns the function that gives the one-way delay between a region and an address of one of endpoints.
+func NewDelayFunc(regions scenario.Regions, endpoints []Endpoint) func(int, netip.AddrPort) time.Duration {
+	byAddress := GroupByAddress(endpoints)
 	return func(region int, remote netip.AddrPort) time.Duration {
 		for _, endpoint := range byAddress[remote.Addr()] {
 			if endpoint.Contains(remote) {
@@ -44,6 +50,9 @@ func (m *Manifest) assignRegions(regions scenario.Regions) {
 	}
 	for index, region := range relays {
 		m.Relays[index].Region = region
+	}
+	for index, region := range regions.ListSFURegions() {
+		m.SFUs[index].Region = region
 	}
 }
 

@@ -76,7 +76,7 @@ func (s *supervisor) Start(spec NodeSpec, _ *subprocess.Empty) (err error) {
 	if s.process != nil {
 		return errors.New("the node is already running")
 	}
-	name := formatNodeName(spec.IsRelay, spec.Index)
+	name := formatNodeName(spec.Kind, spec.Index)
 	spec.Directory = filepath.Join(s.host.DataDirectory, name)
 	if err := errors.Join(os.MkdirAll(spec.Directory, 0o700), os.MkdirAll(s.host.LogDirectory, 0o700)); err != nil {
 		return err

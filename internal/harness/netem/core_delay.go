@@ -28,19 +28,28 @@ func (l *link) getCoreDelay(remote netip.AddrPort, path scenario.Path) time.Dura
 	config := &l.shaper.config
 	instance := config.Plan.Links[l.index]
 	switch {
-	case path == scenario.PathDirect && instance.Side == scenario.Field:
-		return config.Plan.Regions.GetRoundTrip(l.state.Region, config.Plan.Sites[instance.Site].ExpertRegion) / 2
-	case path == scenario.PathDirect || config.GetNodeDelay == nil:
-		return 0
-	default:
+	case l.reachesNode(path) && config.GetNodeDelay != nil:
 		return config.GetNodeDelay(l.state.Region, remote)
+	case !l.reachesNode(path) && instance.Side == scenario.Field:
+		return config.Plan.Regions.GetRoundTrip(l.state.Region, config.Plan.Sites[instance.Site].ExpertRegion) / 2
+	default:
+		return 0
 	}
+}
+
+// reachesNode reports whether path leads to a node. In a group call, the direct one leads to an SFU.
+func (l *link) reachesNode(path scenario.Path) bool {
+	plan := l.shaper.config.Plan
+	return path != scenario.PathDirect || plan.Sites[plan.Links[l.index].Site].Group.HasGroupCalls()
 }
 
 // crossCore calls deliver once the packet has travelled between the link's region and its remote end.
 // The result is false, and nothing is done, if that takes no time.
 func (l *link) crossCore(now time.Duration, sent packet, deliver func(time.Duration, packet)) bool {
 	s, delay := l.shaper, l.getCoreDelay(sent.remote, sent.path)
+	if s.getRemoteDelay != nil && l.reachesNode(sent.path) {
+		delay += s.getRemoteDelay(sent.remote)
+	}
 	if delay == 0 {
 		return false
 	}

@@ -27,22 +27,41 @@ func NewLossyDialer(
 	getLoss func(remote netip.AddrPort) float64, getDelay func(remote netip.AddrPort) time.Duration,
 	allowedPrefixes []netip.Prefix,
 ) (*LossyDialer, error) {
+	host, err := openCoreHost(netip.IPv4Unspecified(), getLoss, getDelay, allowedPrefixes, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &LossyDialer{host}, nil
+}
+
+// NewCoreHost is NewLossyDialer for a node that also uses UDP, from address. The host lasts as long as the process.
+func NewCoreHost(
+	address netip.Addr, getLoss func(remote netip.AddrPort) float64, getDelay func(remote netip.AddrPort) time.Duration,
+	allowedPrefixes []netip.Prefix,
+) (*Host, error) {
+	return openCoreHost(address, getLoss, getDelay, allowedPrefixes, peerTickInterval)
+}
+
+func openCoreHost(
+	address netip.Addr, getLoss func(netip.AddrPort) float64, getDelay func(netip.AddrPort) time.Duration,
+	allowedPrefixes []netip.Prefix, tickInterval time.Duration,
+) (*Host, error) {
 	plan, err := scenario.ParsePlan([]byte(coreScenario))
 	if err != nil {
 		return nil, err
 	}
 	shaper, err := openShaper(Config{
 		Plan:            plan,
-		PublicPrefix:    netip.PrefixFrom(netip.IPv4Unspecified(), 32),
+		PublicPrefix:    netip.PrefixFrom(address, 32),
 		AllowedPrefixes: allowedPrefixes,
 		Classify:        func(netip.AddrPort) scenario.Path { return scenario.PathControl },
 		GetNodeDelay:    func(_ int, remote netip.AddrPort) time.Duration { return getDelay(remote) },
-	}, 0)
+	}, tickInterval)
 	if err != nil {
 		return nil, err
 	}
 	shaper.SetRemoteLoss(getLoss)
-	return &LossyDialer{shaper.NewHost(0, scenario.Field)}, nil
+	return shaper.NewHost(0, scenario.Field), nil
 }
 
 // DialContext connects to address over TCP, whatever the network argument.

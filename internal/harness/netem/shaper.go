@@ -81,6 +81,7 @@ type Shaper struct {
 	lastPublicAddress  netip.Addr
 	lastVirtualAddress netip.Addr
 	getRemoteLoss      func(netip.AddrPort) float64
+	getRemoteDelay     func(netip.AddrPort) time.Duration
 	// outputs collects what timers leave to be done outside the mutex.
 	outputs []output
 	err     error
@@ -150,6 +151,13 @@ func (s *Shaper) Start(timeZero time.Time) {
 	for _, link := range s.links {
 		link.applyPlan(now)
 	}
+}
+
+// SetRemoteDelay adds a one-way delay to the packets of a remote address, under the rules of [Shaper.SetRemoteLoss].
+func (s *Shaper) SetRemoteDelay(getDelay func(remote netip.AddrPort) time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.getRemoteDelay = getDelay
 }
 
 // SetRemoteLoss drops, in both directions and on all links, the share of packets

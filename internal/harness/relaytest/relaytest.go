@@ -15,6 +15,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/portblock"
 	"github.com/galewright/galewright/internal/harness/testsupport"
+	"github.com/galewright/galewright/internal/server/admission"
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/relay/pool"
 )
@@ -46,7 +47,7 @@ func Start(t testing.TB, options ...func(*relay.Config)) *Relay {
 func StartWithoutWaiting(t testing.TB, options ...func(*relay.Config)) *Relay {
 	t.Helper()
 	controlListener, tcpListener := testsupport.Listen(t), testsupport.Listen(t)
-	r := &Relay{Pool: pool.New(pool.Config{Listener: controlListener})}
+	r := &Relay{Pool: pool.New(pool.Config{Listener: controlListener, AdmissionRate: admission.DefaultRatePerSecond})}
 	t.Cleanup(r.Pool.Close)
 	r.Shard = r.Pool.AcquireShard(pool.Leadership{Term: 1, Confirm: ConfirmAlways}, nil)
 	r.serverTLS, r.ClientTLS = testsupport.NewTLSConfigs(t)
@@ -85,6 +86,13 @@ func (r *Relay) waitUntilConnected(t testing.TB) {
 // lost, and the pool pushes the reservations again.
 func (r *Relay) Restart(t testing.TB) {
 	t.Helper()
+	r.RestartWithoutWaiting(t)
+	r.waitUntilConnected(t)
+}
+
+// RestartWithoutWaiting is [Relay.Restart] for a relay that may reach no signaling node.
+func (r *Relay) RestartWithoutWaiting(t testing.TB) {
+	t.Helper()
 	r.Server.Close()
 	// A child process that a parallel test is starting holds this process's sockets until it executes its program.
 	testsupport.WaitUntil(t, "the relay's ports are closed", func() bool {
@@ -96,7 +104,6 @@ func (r *Relay) Restart(t testing.TB) {
 		r.adoptServer(t, server)
 		return true
 	})
-	r.waitUntilConnected(t)
 }
 
 func (r *Relay) reopenServer() (*relay.Server, error) {

@@ -11,7 +11,9 @@ import (
 	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/server/admission"
 	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/relay/ticketing"
 	"github.com/galewright/galewright/internal/server/replication/core"
+	sfupool "github.com/galewright/galewright/internal/server/sfu/pool"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
@@ -37,6 +39,8 @@ type cluster struct {
 	meshFaults faultSet[func(from, to core.NodeID, link *replicationsim.Link)]
 	// deliveryFilters return true for the messages from leaders to sockets that are lost.
 	deliveryFilters faultSet[func(*nodewire.Delivery) bool]
+	// changeCallbacks has one entry for each changeCall, which is nil once that is committed.
+	changeCallbacks []func()
 }
 
 // server is the machine of one signaling node. It implements nodewire.Clock,
@@ -47,6 +51,9 @@ type server struct {
 	// process is nil while the node is stopped.
 	process         *nodeProcess
 	wallClockOffset time.Duration
+	// peerLoss and peerDelay apply to each segment between the node and a peer.
+	peerLoss  float64
+	peerDelay time.Duration
 	// hasDamagedDisk is true from a rollback or wipe until the node is next seen ready.
 	hasDamagedDisk bool
 }
@@ -56,6 +63,8 @@ type nodeProcess struct {
 	router.Router
 	replicas [shardCount]core.StateMachine
 	sockets  []*socket
+	tickets  *ticketing.Directory
+	sfus     *sfuControl
 }
 
 func newCluster(sim *simulator) *cluster {
@@ -98,14 +107,21 @@ func (c *cluster) isDeliveryLost(payload []byte) bool {
 func (c *cluster) checkAdmissionRate(payload []byte) {
 	var message nodewire.LeaderMessage
 	checkError(message.UnmarshalVT(payload))
-	if message.AdmissionDecision.GetResult() != wire.Result_APPLIED {
-		return
+	if message.AdmissionDecision.GetResult() == wire.Result_APPLIED {
+		c.countAdmission()
 	}
+}
+
+func (c *cluster) getAdmissionRate() float64 {
+	return cmp.Or(c.simulator.config.admission.RatePerSecond, admission.DefaultRatePerSecond)
+}
+
+// countAdmission counts one of the admission leader or of a relay.
+func (c *cluster) countAdmission() {
 	c.admittedAt = append(slices.DeleteFunc(c.admittedAt, func(instant time.Duration) bool {
 		return c.Now()-instant >= time.Second
 	}), c.Now())
-	if rate := cmp.Or(c.simulator.config.admission.RatePerSecond,
-		admission.DefaultRatePerSecond); float64(len(c.admittedAt)) > max(rate, 1) {
+	if rate := c.getAdmissionRate(); float64(len(c.admittedAt)) > max(rate, 1) {
 		c.simulator.reportf("admissions at %v exceed the budget of %v a second", c.admittedAt, rate)
 	}
 }
@@ -140,6 +156,7 @@ func (s *server) startProcess(options *core.Options) {
 	shardLeader, err := leader.New(leader.Config{
 		Policy: leader.Policy{Admission: sim.config.admission, Retention: sim.config.retention}, ShardCount: shardCount,
 		Log: s, Network: s, Clock: s, SharedClock: sharedClock, Relays: relayPool{sim, s}, Random: rand.NewChaCha8(seed),
+		RelayTickets: relayPool{sim, s},
 	})
 	checkError(err)
 	callDirectly := func(call func()) { call() }
@@ -147,12 +164,18 @@ func (s *server) startProcess(options *core.Options) {
 		Leader: shardLeader, CallLeader: callDirectly, CallGateway: callDirectly, Logger: discardLogger,
 		Gateway: gateway.New(gateway.Config{
 			ShardCount: shardCount, Keys: s.cluster.keys, Network: s, Clock: s, FirstSocketID: sim.Random.Uint64(),
-			SharedClock: sharedClock, ListOtherNodes: s.listOtherNodes,
+			SharedClock: sharedClock, ListOtherNodes: s.listOtherNodes, GetFormat: shardLeader.GetFormat,
 		}),
 		HandleOperatorMessage: func(_ mesh.NodeID, message *nodewire.GatewayMessage) {
-			sim.sessions[message.CallResult.Id].detail = message.CallResult.Session
+			s.cluster.handleCallResult(message.CallResult)
 		},
 	}}
+	process.sfus = newSFUControl(s)
+	// A node stores the list of relays.
+	process.tickets = ticketing.NewDirectory(s.cluster.getAdmissionRate())
+	for _, r := range sim.relays {
+		process.tickets.AddSilentRelay(r.id, sim.getWallTime())
+	}
 	s.process, *options = process, process.AddCallbacks(*options)
 	options.SnapshotBytes = sim.config.snapshotBytes
 	newStateMachine := options.NewStateMachine
@@ -165,6 +188,9 @@ func (s *server) startProcess(options *core.Options) {
 		if s.process == process {
 			s.repeatTask(leader.TickInterval, process.Leader.Tick)
 			s.repeatTask(gateway.TickInterval, process.Gateway.Tick)
+			if sim.config.sfuCount > 0 {
+				s.repeatTask(sfupool.TickInterval, process.sfus.handleTick)
+			}
 		}
 	})
 }

@@ -26,6 +26,7 @@ func TestFileStallOverTwoSatelliteHopsIsNoticedWithinTheDeadline(t *testing.T) {
 }
 
 func TestServerHealthEndsWithinALeaseOfTheLastEvidence(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		injectFault func(sim *simulator, s *session) (undo func())
 		// noticeDelay ends just before a peer would report the stall.

@@ -52,6 +52,7 @@ func (p *peer) dropRecords(kinds ...packet.Kind) (undo func()) {
 }
 
 func TestDeadlinesHold(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		injectFault func(sim *simulator, s *session) (undo func())
 		// reason is expected at both peers within recoveryStartDeadline, unless it is NO_REASON.
@@ -61,7 +62,7 @@ func TestDeadlinesHold(t *testing.T) {
 			return s.field.impairLinks(bothDirections, blackout)
 		}, wire.Reason_NO_REASON},
 		"video is dropped": {func(_ *simulator, s *session) func() {
-			return s.field.dropRecords(packet.KindFragment, packet.KindParity, packet.KindPiece)
+			return s.field.dropRecords(packet.KindFragment, packet.KindParity, packet.KindStreamFragment, packet.KindPiece)
 		}, wire.Reason_VIDEO_STALLED},
 		"only small datagrams pass": {func(_ *simulator, s *session) func() {
 			return s.field.impairLinks(uplinkOnly, impairment{Traffic: directTraffic | relayTraffic, MaxPacketSize: 200})

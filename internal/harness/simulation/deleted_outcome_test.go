@@ -118,5 +118,6 @@ func TestOfferFromAnotherStoreDoesNotDuplicateARecordedFile(t *testing.T) {
 }
 
 func TestOfferFromAnotherStoreDoesNotDuplicateAPrunedFile(t *testing.T) {
+	t.Parallel()
 	checkRepeatedOffer(t, registry.MaxFinishedTransferCount)
 }

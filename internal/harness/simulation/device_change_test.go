@@ -15,8 +15,10 @@ import (
 func runOnTwoDevices(script func(sim *simulator, s *session, openDevice func(index int))) {
 	sim := newSimulator(1, nil)
 	chosen := newSessionConfig(40*time.Millisecond, 5*time.Millisecond)
+	chosen.isAttended = true
 	sim.startCluster(config{nodeCount: 3, relayCount: 1})
 	s := sim.addSession("s1", chosen, sim.newUplinks(chosen.fieldUplinks), sim.newUplinks(chosen.expertUplinks))
+	s.field.keepsImposedStops, s.expert.keepsImposedStops = true, true
 	s.startPeers()
 	sim.RunFor(joinDuration)
 	s.field.setMutedAndPaused(true)
@@ -63,18 +65,20 @@ func TestOfflineUnmuteDoesNotUndoALaterMuteOnAnotherDevice(t *testing.T) {
 	}
 }
 
-func TestOfflineUnmuteUndoesAnEarlierMuteOnAnotherDevice(t *testing.T) {
+func TestOfflineUnmuteHoldsOnlyIfNoOtherDeviceHasPreceded(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		runOnTwoDevices(func(_ *simulator, s *session, openDevice func(int)) {
-			openDevice(1)
-			s.field.setMutedAndPaused(true)
-			restore := s.field.impairLinks(bothDirections, blackout)
-			openDevice(0)
-			if s.field.setMutedAndPaused(false); restarts {
+		for _, previousDevice := range []int{0, 1} {
+			runOnTwoDevices(func(_ *simulator, s *session, openDevice func(int)) {
+				openDevice(previousDevice)
+				s.field.setMutedAndPaused(true)
+				restore := s.field.impairLinks(bothDirections, blackout)
 				openDevice(0)
-			}
-			restore()
-			s.checkMutedAndPaused(t, false)
-		})
+				if s.field.setMutedAndPaused(false); restarts {
+					openDevice(0)
+				}
+				restore()
+				s.checkMutedAndPaused(t, previousDevice != 0)
+			})
+		}
 	}
 }

@@ -83,10 +83,18 @@ var faultKinds = []faultKind{
 		s, step := sim.drawServer(), sim.drawLogUniform(time.Second, 48*time.Hour)
 		return setTemporarily(sim, s.Address, &s.wallClockOffset, drawElement(sim, step, -step), 0)
 	}},
+	{"lossy or slow node", func(sim *simulator, _ *peer) func() {
+		s := sim.drawServer()
+		if sim.drawBool(0.5) {
+			return setTemporarily(sim, s.Address, &s.peerLoss, drawElement(sim, 0.1, 0.3, 0.6), 0)
+		}
+		return setTemporarily(sim, s.Address, &s.peerDelay, sim.drawLogUniform(100*time.Millisecond, 2*time.Second), 0)
+	}},
 	{"mesh partition", partitionMesh},
 	{"unreliable mesh", impairMesh},
 
 	{"relay crash", crashRelay},
+	{"loss of a call's servers", loseServers},
 	{"relay drain", func(sim *simulator, _ *peer) func() {
 		r := drawElement(sim, sim.relays...)
 		return setTemporarily(sim, r.id, &r.isDraining, true, false)
@@ -94,6 +102,13 @@ var faultKinds = []faultKind{
 	{"relay black hole", func(sim *simulator, _ *peer) func() {
 		r := drawElement(sim, sim.relays...)
 		return setTemporarily(sim, r.id, &r.dropsPackets, true, false)
+	}},
+	{"lossy or slow relay", func(sim *simulator, _ *peer) func() {
+		r := drawElement(sim, sim.relays...)
+		if sim.drawBool(0.5) {
+			return setTemporarily(sim, r.id, &r.loss, drawElement(sim, 0.1, 0.3, 0.6), 0)
+		}
+		return setTemporarily(sim, r.id, &r.delay, sim.drawLogUniform(100*time.Millisecond, 2*time.Second), 0)
 	}},
 	{"relay control loss", func(sim *simulator, _ *peer) func() {
 		r := drawElement(sim, sim.relays...)

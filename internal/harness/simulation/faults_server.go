@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -108,4 +109,31 @@ func crashRelay(sim *simulator, _ *peer) (undo func()) {
 	sim.logf(r.id, "crashed")
 	r.stopProcess()
 	return r.startProcess
+}
+
+// loseServers stops all signaling nodes or a majority, and then restarts the relays and changes addresses, so that
+// only a ticket can heal the call of target. Any relay may be cut off from the remaining nodes.
+func loseServers(sim *simulator, target *peer) (undo func()) {
+	stopped := sim.cluster.servers[:drawElement(sim, sim.config.nodeCount, sim.config.nodeCount/2+1, 1)]
+	for _, s := range stopped {
+		s.stopProcess(sim.drawBool(0.5))
+	}
+	for _, r := range sim.relays {
+		r.stopProcess()
+		r.startProcess()
+		r.disconnectedNodes = drawElement[uint64](sim, 0, 0, math.MaxUint64)
+	}
+	for _, p := range target.session.listPeers() {
+		if sim.drawBool(0.5) {
+			changeAddress(sim, p)
+		}
+	}
+	return func() {
+		for _, r := range sim.relays {
+			r.disconnectedNodes = 0
+		}
+		for _, s := range stopped {
+			s.Start()
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/calls"
 	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
 	"github.com/galewright/galewright/internal/wire"
@@ -101,8 +102,13 @@ func (f *sourceFile) listDurableChunks(disk *memoryfs.Disk) wire.Ranges {
 
 // hashReceivedFile returns the digest of the durable file under its final name, or nil if there is none.
 func (f *sourceFile) hashReceivedFile() []byte {
+	if s := f.sender.peer.session; s.call != nil {
+		digest, err := calls.HashStoredFile(&bucket{objects: s.simulator.bucket.objects}, s.call.id, s.id, f.id)
+		checkError(err)
+		return digest
+	}
 	for _, disk := range f.sender.peer.getOtherPeer().disks {
-		if content, found := disk.ReadDurable(f.info.Name); found {
+		if content, found := disk.ReadDurable(outputDirectory[1:] + "/" + f.info.Name); found {
 			digest := sha256.Sum256(content)
 			return digest[:]
 		}

@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact(t *testing.T) {
@@ -22,7 +26,6 @@ func TestFreezeThatSpansARestartAndAStepOfTheNodesClocksIsExact(t *testing.T) {
 }
 
 func TestFreezeThatSpansARestartOfTheExpertAndOfEveryNodeWithAnotherTimeIsExact(t *testing.T) {
-	knownissue.ExpectFailure(t, "the records differ from the gaps")
 	checkExactRecords(t, func(sim *simulator, s *session) {
 		defer failMedia(sim, s.field)()
 		sim.RunFor(8 * time.Second)
@@ -74,5 +77,37 @@ func TestSleepThatStopsTheExpertsClockIsAFreeze(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) { checkExactRecords(t, script) })
+	}
+}
+
+func TestFreezeAcrossAChangeOfTheSharedClockIsExactOrMarked(t *testing.T) {
+	for _, step := range []time.Duration{-30 * time.Second, -3 * time.Second, 6 * time.Second, time.Minute} {
+		for _, restartsField := range []bool{false, true} {
+			t.Run(fmt.Sprintf("step=%v,field=%t", step, restartsField), func(t *testing.T) {
+				runSession(t, func(sim *simulator, s *session) {
+					sim.RunFor(joinDuration)
+					s.runFreeze(3 * time.Second)
+					sim.RunFor(3 * time.Second)
+					restoreCamera := failMedia(sim, s.field)
+					sim.RunFor(8 * time.Second)
+					restartCluster := crashCluster(sim, nil)
+					for _, node := range sim.cluster.servers {
+						defer setTemporarily(sim, node.Address, &node.wallClockOffset, step, 0)()
+					}
+					if restartCluster(); restartsField {
+						s.field.restartProgram(0, false)
+					}
+					s.expert.restartProgram(2*time.Second, false)
+					sim.runFault(11*time.Second, restoreCamera)
+					sim.RunFor(15 * time.Second)
+					gaps, freezes := s.listPictureGaps(0), sim.cluster.readSession(s.id).ListFreezes(wire.MaxFreezeCount)
+					require.Len(t, gaps, 2)
+					assert.InDelta(t, (gaps[0].end - gaps[0].start).Milliseconds(), freezes[0].DurationMs, 100)
+					if assert.Equal(t, restartsField, freezes[1].IsApproximate); !restartsField {
+						assert.InDelta(t, (gaps[1].end - gaps[1].start).Milliseconds(), freezes[1].DurationMs, 500)
+					}
+				})
+			})
+		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -176,11 +175,6 @@ func restartAroundOnePicture(sim *simulator, s *session) {
 	s.expert.corruptDatagram = nil
 }
 
-func TestFreezesAroundOnePictureThatNobodySurvivesAreTwoRecords(t *testing.T) {
-	knownissue.ExpectFailure(t, "the records differ from the gaps")
-	checkExactRecords(t, restartAroundOnePicture)
-}
-
 func TestFreezesAroundOnePictureThatNobodySurvivesAreCoveredByAnEstimate(t *testing.T) {
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
@@ -214,8 +208,7 @@ func TestHeartbeatSeparatesTwoFreezesAlthoughTheTechnicianKnowsNoEarlierPicture(
 	}
 }
 
-// TestFreezeIsWithinTheToleranceIfBothDevicesLosePower applies the tolerance although the record is marked.
-func TestFreezeIsWithinTheToleranceIfBothDevicesLosePower(t *testing.T) {
+func TestFreezeIsMarkedAndWithinTheToleranceIfBothDevicesLosePower(t *testing.T) {
 	for _, outage := range []time.Duration{0, 7 * time.Second, 20 * time.Second, 61 * time.Second} {
 		for delay := time.Duration(0); delay < wire.ReportInterval; delay += 700 * time.Millisecond {
 			runSession(t, func(sim *simulator, s *session) {
@@ -228,18 +221,11 @@ func TestFreezeIsWithinTheToleranceIfBothDevicesLosePower(t *testing.T) {
 				s.field.startInstance()
 				sim.RunFor(15 * time.Second)
 				assert.Empty(t, compareGaps(s.listPictureGaps(0), sim.convertFreezes(s.listFreezeRecords()), nil), "after an outage of %v", outage)
+				_, approximateCount := s.compareFreezeRecords()
+				assert.Equal(t, 1, approximateCount, "after an outage of %v", outage)
 			})
 		}
 	}
-}
-
-func TestFreezeIsExactIfBothDevicesLosePower(t *testing.T) {
-	knownissue.ExpectFailure(t, "a record is approximate")
-	checkExactRecords(t, func(_ *simulator, s *session) {
-		s.field.crashDevice(true)
-		s.expert.restartProgram(10*time.Second, true)
-		s.field.startInstance()
-	})
 }
 
 func TestUnreportedFreezesOutliveAnExpertThatNeverReturns(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -156,8 +157,53 @@ func (s *session) isPictureLost(shownAt time.Duration, next pictureGap) bool {
 	})
 }
 
-// checkRandomFreezes allows the mark approximate only on a record without a witness, and holds all others to the
-// tolerance. A record may be dated by a node's clock that is wrong by one of clockOffsets.
+// measureUnobservedTime returns for how long in gap no expert ran whose store was opened again, and the longest time for
+// which an instance that ended in it had not heard from a node.
+func (s *session) measureUnobservedTime(gap pictureGap) (withoutExpert, withoutSignaling time.Duration) {
+	var observed time.Duration
+	for _, expert := range s.expert.instances {
+		endedAt := cmp.Or(expert.endedAt, s.simulator.Now())
+		if expert.diskNumber == s.expert.getNewestInstance().diskNumber {
+			observed += gap.measureOverlap(pictureGap{expert.startedAt, endedAt})
+		}
+		if endedAt >= gap.start && endedAt <= gap.end {
+			withoutSignaling = max(withoutSignaling, endedAt-max(expert.nodeHeardAt, expert.startedAt))
+		}
+	}
+	return max(gap.end-gap.start-observed, 0), withoutSignaling
+}
+
+// measureHandover returns for how long in record a new instance of the expert ran beside its predecessor. The pictures of
+// that time were on the other device, so the new one has waited although listPictureGaps has no gap.
+func (s *session) measureHandover(record pictureGap) (duration time.Duration) {
+	for index, successor := range s.expert.instances[1:] {
+		duration = max(duration, record.measureOverlap(pictureGap{successor.startedAt, s.expert.instances[index].endedAt}))
+	}
+	return duration
+}
+
+// checkApproximateRecord bounds the error of record, one of recorded, by the time that nobody observed. It must belong to
+// a gap or a handover. It may miss the time without an expert, and include the pictures that no report could tell of.
+func (s *session) checkApproximateRecord(record pictureGap, seen, recorded []pictureGap) (differences []string) {
+	index := slices.IndexFunc(seen, func(gap pictureGap) bool { return gap.measureOverlap(record) > 0 })
+	if index < 0 && record.end-record.start-s.measureHandover(record) > freezeTolerance {
+		return []string{fmt.Sprintf("the approximate record %v is none of the gaps %v", record, seen)}
+	} else if index < 0 {
+		return nil
+	}
+	gap := seen[index]
+	withoutExpert, withoutSignaling := s.measureUnobservedTime(gap)
+	if missing := gap.end - gap.start - gap.measureOverlap(recorded...); missing > withoutExpert+freezeTolerance {
+		differences = append(differences, fmt.Sprintf("%v of the gap %v have no record, but only %v were unobserved", missing, gap, withoutExpert))
+	}
+	if excess := record.end - record.start - record.measureOverlap(seen...); excess > withoutSignaling+freezeTolerance {
+		differences = append(differences, fmt.Sprintf("the record %v has %v of pictures, but only %v were unreported", record, excess, withoutSignaling))
+	}
+	return differences
+}
+
+// checkRandomFreezes allows the mark approximate only on a record without a witness, bounds its error, and holds all others
+// to the tolerance. A record may be dated by a node's clock that is wrong by one of clockOffsets.
 func (s *session) checkRandomFreezes(clockOffsets []time.Duration) (differences []string) {
 	var exempt []pictureGap
 	records, seen := s.listFreezeRecords(), s.listKnowableGaps()
@@ -173,6 +219,9 @@ func (s *session) checkRandomFreezes(clockOffsets []time.Duration) (differences 
 		} else if records[index].IsApproximate {
 			exempt = append(exempt, recorded[index])
 		}
+	}
+	for _, record := range exempt {
+		differences = append(differences, s.checkApproximateRecord(record, seen, recorded)...)
 	}
 	return append(differences, compareGaps(seen, recorded, exempt)...)
 }
@@ -221,6 +270,9 @@ func checkRandomFreezeSeeds(t *testing.T, stepsNodeClocks bool) {
 	checkSeed := func(seed uint64, timeline io.Writer) {
 		differences, approximateCount := runRandomFreezes(seed, stepsNodeClocks, timeline)
 		totalApproximateCount.Add(int64(approximateCount))
+		if approximateCount > 0 {
+			t.Logf("seed %d: %d approximate records", seed, approximateCount)
+		}
 		if differences != nil {
 			t.Errorf("seed %d: %s", seed, strings.Join(differences, "; "))
 		}

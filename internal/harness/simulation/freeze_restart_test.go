@@ -82,7 +82,7 @@ func TestRestartedExpertsFreezeIsExactOrMarked(t *testing.T) {
 			s.restartShardLeader()
 			s.expert.startInstance()
 			sim.RunFor(5 * time.Second)
-		}, approximateCount: 1},
+		}},
 		"only the technician hears of a single picture": {script: func(sim *simulator, s *session) {
 			// A late picture is no evidence, whose heartbeat would leave at once anyway.
 			s.field.encodeDelay = 4 * time.Second
@@ -109,18 +109,18 @@ func TestRestartedExpertsFreezeIsExactOrMarked(t *testing.T) {
 			restoreMedia()
 			s.expert.restartProgram(4*time.Second, true)
 		}},
-		"the expert changes devices behind a long queue": {func(sim *simulator, s *session) {
+		"the expert changes devices behind a long queue": {script: func(sim *simulator, s *session) {
 			defer s.expert.impairLinks(uplinkOnly, impairment{Traffic: allTraffic, Delay: 2 * time.Second})()
 			sim.RunFor(6 * time.Second)
 			s.expert.changeDevice()
 			sim.RunFor(15 * time.Second)
-		}, 1},
-		"the expert reloads behind a long queue": {func(sim *simulator, s *session) {
+		}},
+		"the expert reloads behind a long queue": {script: func(sim *simulator, s *session) {
 			restore := s.expert.impairLinks(uplinkOnly, impairment{Traffic: allTraffic, Delay: 2500 * time.Millisecond})
 			sim.RunFor(10 * time.Second)
 			restore()
 			s.expert.restartProgram(0, false)
-		}, 1},
+		}},
 		"the expert reloads twice after all programs have failed": {func(sim *simulator, s *session) {
 			s.crashAllPrograms()
 			s.expert.startInstance()
@@ -145,6 +145,16 @@ func TestRestartedExpertsFreezeIsExactOrMarked(t *testing.T) {
 			sim.RunFor(2 * time.Second)
 			s.restartBothPrograms(time.Second)
 		}},
+		"the expert loses power early in a freeze, and the technician restarts twice": {script: func(sim *simulator, s *session) {
+			restoreField := s.field.impairLinks(bothDirections, blackout)
+			sim.RunFor(2 * time.Second)
+			s.field.restartProgram(200*time.Millisecond, false)
+			sim.RunFor(400 * time.Millisecond)
+			s.expert.crashDevice(true)
+			sim.runFault(13*time.Second, restoreField)
+			s.field.restartProgram(600*time.Millisecond, false)
+			sim.runFault(12*time.Second, s.expert.startInstance)
+		}},
 		"the leader misses the end of a freeze": {func(sim *simulator, s *session) {
 			sim.Schedule(3*time.Second, func() {
 				sim.Schedule(10*time.Second, s.expert.impairLinks(bothDirections, signalingBlackout))
@@ -162,6 +172,10 @@ func TestRestartedExpertsFreezeIsExactOrMarked(t *testing.T) {
 				differences, approximateCount := s.compareFreezeRecords()
 				assert.Empty(t, differences)
 				assert.Equal(t, test.approximateCount, approximateCount)
+				recorded := sim.convertFreezes(s.listFreezeRecords())
+				for _, record := range recorded {
+					assert.Empty(t, s.checkApproximateRecord(record, s.listPictureGaps(0), recorded))
+				}
 			})
 		})
 	}

@@ -22,6 +22,7 @@ func TestQueueThatPrecedesEveryProbeIsNotHealthy(t *testing.T) {
 
 // A queue that starts while the first probes are in flight is too rare among the random faults.
 func TestQueueDuringFirstProbesIsNotHealthy(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		sim := newSimulator(seed, nil)
 		session := sim.drawSessionConfig()

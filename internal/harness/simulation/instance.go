@@ -8,11 +8,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/conversation"
 	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/call"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/rendezvous"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
@@ -33,7 +38,7 @@ type instance struct {
 	// number and diskNumber count the peer's instances and disks from 1.
 	number, diskNumber int
 	record             *history.Instance
-	engine             *engine.Engine
+	engine             *call.Device
 	timer              timer
 	loops              loopDetector
 
@@ -42,15 +47,19 @@ type instance struct {
 	isSignalingBlocked bool
 	// isUploadBlocked drops what this instance sends to the nodes.
 	isUploadBlocked bool
-	// deviceChoicesDelay holds back the messages with another device's choices that the nodes send to this instance.
-	deviceChoicesDelay time.Duration
 	// receivedVersion is that of the newest update from the registry.
 	receivedVersion uint64
+	// nodeHeardAt is when a node last sent anything.
+	nodeHeardAt     time.Duration
 	paths           map[wire.PathID]transport.Path
+	rendezvousLinks map[rendezvous.LinkID]*rendezvousLink
 	storage
 	messages messageState
+	tracks   trackState
 	// referenceFrame is the capture time of the last frame that was encoded or decoded, or 0.
 	referenceFrame time.Duration
+	// referenceThumbnail is the same for the thumbnails.
+	referenceThumbnail time.Duration
 	// pictureAt is when the camera last took a new picture, and encodedAt when the encoder becomes idle.
 	pictureAt, encodedAt time.Duration
 	// decodedAt is when the decoder becomes idle.
@@ -62,6 +71,7 @@ type instance struct {
 	clockStepTimes []time.Duration
 
 	speech speechState
+	call   callState
 	// expectedAudioCount is the number of a script's audio packets that may still be played in a session without speech.
 	expectedAudioCount int
 
@@ -81,7 +91,7 @@ func newInstance(p *peer) *instance {
 		number: len(p.instances) + 1, diskNumber: len(p.disks), loops: newLoopDetector(), startedAt: sim.Now(),
 		sockets: map[channel.SocketID]*socket{}, paths: map[wire.PathID]transport.Path{},
 		messages:  messageState{deliveredNumbers: map[string]uint32{}},
-		transfers: map[wire.TransferID]transfer.Progress{},
+		transfers: map[wire.TransferID]transfer.Progress{}, rendezvousLinks: map[rendezvous.LinkID]*rendezvousLink{},
 	}
 	p.session.instances = append(p.session.instances, i)
 	i.timer = newTimer(&i.process, func() {
@@ -101,18 +111,31 @@ func (i *instance) startEngine() error {
 	// The chunk store's own ID is not seeded, so the disk's name replaces it.
 	_, startCount := i.stored.GetIdentity()
 	storeID := fmt.Sprint("disk-", slices.Index(i.peer.disks, i.peer.getDisk())+1)
-	i.engine, err = engine.New(i.getTime(), engine.Config{
+	var secret []byte
+	if !config.lacksTickets {
+		secret = []byte(i.name)
+	}
+	i.engine, err = call.New(i.getTime(), engine.Config{
 		Role: i.peer.role, NodeURLs: i.simulator.cluster.listURLs(), Token: i.issueToken(), State: state,
-		Instance:      &wire.Instance{Id: i.simulator.Random.Uint64() | 1, StoreId: storeID, StartCount: startCount},
+		UnattendedChoices: i.peer.getUnattendedChoices(), MayLackChoices: store.IsStateStale(i.stored),
+		Instance: &wire.Instance{Id: i.simulator.Random.Uint64() | 1, StoreId: storeID, StartCount: startCount, RendezvousSecret: secret,
+			SwitchesLegs: i.peer.session.call != nil && !config.lacksSecondaryLegs},
+		Rendezvous: i, TracksChanged: i.handleTracksChanged,
 		ClockOriginMs: i.simulator.getWallTime().Add(i.wallClockOffset - i.getTime()).UnixMilli(),
 		Video: engine.VideoConfig{
 			Disabled: config.isVideoDisabled, FrameRate: int(math.Ceil(video.FPS)),
 			MinBitrate: wire.Bitrate(video.MinKbps * 1000), MaxBitrate: wire.Bitrate(video.MaxKbps * 1000),
+			CameraLatency: config.cameraLatency,
 		},
 		MaxAudioDelay: config.speech.MaxDelay,
 		Tuning:        engine.Tuning{DisableStandby: config.isStandbyDisabled}, GetPossibleSleep: i.sleepCounter.GetPossibleSleep,
 	}, i)
 	checkError(err)
+	i.engine.AnnounceFeatures(wire.FeatureThumbnail)
+	if i.peer.session.call != nil {
+		i.call.players = map[scenario.Side]*conversation.Player{}
+		i.engine.AnnounceFeatures(wire.FeatureSpeakers)
+	}
 	i.advanceEngine()
 	if i.peer.role == wire.Role_FIELD && !config.isVideoDisabled {
 		i.scheduleEvent(0, i.captureFrame)
@@ -155,8 +178,11 @@ func (i *instance) logf(format string, arguments ...any) {
 }
 
 func (i *instance) issueToken() string {
-	issued, err := i.simulator.cluster.keys.Issue(i.peer.session.id, token.Role(formatRole(i.peer.role)),
-		i.simulator.getWallTime().Add(-i.peer.tokenAge), tokenLifetime)
+	issuedAt := i.simulator.getWallTime().Add(-i.peer.tokenAge)
+	issued, err := i.simulator.cluster.keys.SignClaims(token.Claims{
+		SessionID: i.peer.session.id, Role: token.Role(formatRole(i.peer.role)),
+		IssuedAt: issuedAt, ExpiresAt: issuedAt.Add(tokenLifetime), IsFromCluster: true,
+	})
 	checkError(err)
 	return issued
 }
@@ -174,8 +200,12 @@ func (i *instance) StatusChanged(status engine.Status) {
 }
 
 func (i *instance) SettingsChanged(settings engine.Settings) {
+	if i.settings.Local.GetMuted() {
+		i.speech.mutedUntil = i.simulator.Now()
+	}
 	i.settings = settings
 	i.logf("settings: local %s, remote %s", formatIntent(settings.Local), formatIntent(settings.Remote))
+	i.scheduleResume()
 	// A new device can learn its user's choices only from the registry.
 	if i.diskNumber > 1 && settings.Local.Generation == 0 {
 		return
@@ -194,6 +224,7 @@ func (i *instance) GrantAdopted(grant *wire.Grant) {
 		i.loops.attempts.countEvent(i)
 	}
 	i.grant = grant
+	i.record.RecordGrant(grant)
 	i.logf("adopted %s", analysis.FormatGrant(grant))
 	i.simulator.triggerFault(i.peer.session)
 }
@@ -208,7 +239,11 @@ func (i *instance) TransferProgressed(progress transfer.Progress) {
 		i.considerLeaving()
 	}
 	i.transfers[progress.ID] = progress
-	i.recordProgress(i.peer.session.getFile(progress.ID))
+	if i.peer.session.isDelivery(progress.ID) {
+		i.checkDelivery(progress)
+	} else {
+		i.recordProgress(i.peer.session.getFile(progress.ID))
+	}
 }
 
 func (i *instance) recordProgress(file *sourceFile) {

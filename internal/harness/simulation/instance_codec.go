@@ -26,7 +26,8 @@ type framePayload struct {
 type decodedPicture struct {
 	takenAt, decodedAt time.Duration
 	// isRepeated is true for the output of a camera that hangs.
-	isRepeated bool
+	isRepeated  bool
+	isThumbnail bool
 }
 
 func (i *instance) captureFrame(now time.Duration) {
@@ -54,29 +55,58 @@ func (i *instance) captureFrame(now time.Duration) {
 }
 
 func (i *instance) planFrame(now time.Duration, capture engine.Capture, content framePayload) {
-	sim := i.simulator
-	plan, isPlanned := i.engine.HandleCapture(now, capture)
-	if !isPlanned {
+	if encoder := i.peer.session.config.fixedEncoder; encoder != nil {
+		i.forwardFrame(now, encoder, content)
 		return
 	}
+	if plan, isPlanned := i.engine.HandleCapture(now, capture); isPlanned {
+		i.scheduleEncoding(plan, content)
+	}
+	if plan, isPlanned := i.engine.PlanThumbnail(now, capture.Track); isPlanned {
+		i.scheduleEncoding(plan, content)
+	}
+}
+
+func (i *instance) scheduleEncoding(plan engine.FramePlan, content framePayload) {
+	sim := i.simulator
+	i.checkPictureIsAllowed()
 	i.encodedAt = max(i.encodedAt, sim.Now()+i.peer.encodeDelay)
 	i.scheduleEvent(i.encodedAt-sim.Now(), func(now time.Duration) { i.encodeFrame(now, plan, content) })
 }
 
 func (i *instance) encodeFrame(now time.Duration, plan engine.FramePlan, content framePayload) {
-	video := i.simulator.config.video
-	size := float64(plan.Bitrate) / video.FPS / 8
-	if content.Reference = i.referenceFrame; plan.Keyframe {
-		size, content.Reference = size*video.KeyframeRatio, 0
+	size := i.simulator.config.video.GetFrameSize(plan.FrameHeader, plan.Bitrate)
+	i.engine.HandleEncodedFrame(now, i.buildFrame(plan.FrameHeader, int(size), content))
+}
+
+func (i *instance) getReference(encoding wire.Encoding) *time.Duration {
+	if encoding == wire.EncodingThumbnail {
+		return &i.referenceThumbnail
 	}
-	i.referenceFrame = content.CapturedAt
+	return &i.referenceFrame
+}
+
+func (i *instance) buildFrame(header wire.FrameHeader, size int, content framePayload) wire.Frame {
+	return buildModelFrame(header, size, content, i.getReference(header.Encoding))
+}
+
+// buildModelFrame updates reference, which is the state of the frame's encoder.
+func buildModelFrame(header wire.FrameHeader, size int, content framePayload, reference *time.Duration) wire.Frame {
+	if !header.Keyframe {
+		content.Reference = *reference
+	}
+	*reference = content.CapturedAt
 	payload, err := binary.Append(nil, binary.BigEndian, content)
 	checkError(err)
-	elidedSize := max(int(size)-len(payload), 0)
-	i.engine.HandleEncodedFrame(now, wire.Frame{FrameHeader: plan.FrameHeader, Payload: payload, ElidedSize: elidedSize})
+	return wire.Frame{FrameHeader: header, Payload: payload, ElidedSize: max(size-len(payload), 0)}
 }
 
 func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
+	i.checkPictureIsAllowed()
+	if frame.Track != wire.CameraTrack {
+		i.decodeTrackFrame(id, frame)
+		return
+	}
 	if i.peer.isDecoderBlocked {
 		return
 	}
@@ -88,24 +118,30 @@ func (i *instance) DecodeFrame(id wire.PathID, frame wire.Frame) {
 		if _, err := binary.Decode(frame.Payload, binary.BigEndian, &content); err != nil {
 			// Only a corrupt datagram may cause this. The call must then continue, as after a real decoder's error.
 			i.simulator.reportf("%s received a truncated frame of %d bytes", i.name, len(frame.Payload))
-			i.engine.HandleDecodeFailure(now)
+			i.engine.HandleDecodeFailure(now, frame.StreamID)
 			return
 		}
-		lacksReference := content.Reference != 0 && content.Reference != i.referenceFrame
+		reference := i.getReference(frame.Encoding)
+		lacksReference := content.Reference != 0 && content.Reference != *reference
+		if lacksReference && frame.Encoding == wire.EncodingThumbnail {
+			i.peer.undecodableThumbnailCount++
+		}
 		// As in package native, a newer epoch discards the frames that wait behind another.
 		if i.peer.hasMediaFailed || lacksReference || !isAccepted && uint64(frame.Epoch) != i.grant.GetEpoch() {
-			i.engine.HandleDecodeFailure(now)
+			i.engine.HandleDecodeFailure(now, frame.StreamID)
 			return
 		}
-		i.referenceFrame = content.CapturedAt
+		*reference = content.CapturedAt
 		// An older instance shows the picture until a newer one has taken over.
 		if i.number >= i.peer.connectedNumber {
 			i.peer.session.recordRoundTrip(i, arrival)
-			shown := decodedPicture{content.PictureAt, i.simulator.Now(), content.PictureAt != content.CapturedAt}
-			if !i.isStopped {
+			shown := decodedPicture{
+				content.PictureAt, i.simulator.Now(), content.PictureAt != content.CapturedAt, frame.Encoding == wire.EncodingThumbnail,
+			}
+			if !i.isStopped && !frame.Hidden {
 				i.peer.session.pictures = append(i.peer.session.pictures, shown)
 			}
-			i.record.RecordDecode(content.PictureAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
+			i.recordMainFrame(content, frame)
 		}
 		i.engine.HandleDecodedFrame(now, id, frame.FrameHeader)
 	})

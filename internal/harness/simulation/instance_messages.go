@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/roster"
 )
 
 // callbackTimes holds what an application takes for one message. The instances of a peer alternate.
@@ -45,6 +46,10 @@ func haveSameInstances(a, b *wire.Grant) bool {
 
 // DeliverMessage requires consecutive numbers. The first may follow those that an earlier instance has consumed.
 func (i *instance) DeliverMessage(message wire.Message) {
+	if message.Topic == roster.Topic && i.peer.session.call != nil {
+		i.handleRoster(message)
+		return
+	}
 	sim, m, senders := i.simulator, &i.messages, i.peer.getOtherPeer().instances
 	index := slices.IndexFunc(senders, func(other *instance) bool { return other.name == message.Topic })
 	if index < 0 || len(message.Payload) < 4 {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/conversation"
@@ -18,14 +19,16 @@ var sparseSpeech = conversation.Format{Kbps: 8, PacketDuration: 120 * time.Milli
 type speechState struct {
 	talker *conversation.Talker
 	player conversation.Player
-	// mutedAt is the newest end of a packet at which the user was muted.
-	mutedAt time.Duration
+	// mutedUntil is the newest change of the settings that followed a muted interval. The interval excludes it.
+	mutedUntil time.Duration
 	// newestCapturedAt is the capture time of the newest packet that has arrived.
 	newestCapturedAt time.Duration
 }
 
 func (i *instance) startMicrophone(format conversation.Format) {
-	i.speech.talker, i.speech.player.Format = conversation.NewTalker(format, i.simulator.Random), format
+	// With a source of its own, what a user says does not depend on the number of packets that the product sends.
+	random := rand.New(rand.NewPCG(i.simulator.Random.Uint64(), 0))
+	i.speech.talker, i.speech.player.Format = conversation.NewTalker(format, random), format
 	i.scheduleEvent(format.PacketDuration, i.capturePacket)
 }
 
@@ -37,14 +40,12 @@ func (i *instance) capturePacket(now time.Duration) {
 	}
 	i.scheduleEvent(duration, i.capturePacket)
 	capturedAt := sim.Now() - duration
-	if i.settings.Local.GetMuted() {
-		i.speech.mutedAt = sim.Now()
-	}
-	isMuted := capturedAt <= i.speech.mutedAt
+	isMuted := i.settings.Local.GetMuted() || capturedAt < i.speech.mutedUntil
 	payload, endsWord := i.speech.talker.TakePacket(capturedAt, isMuted)
-	if isMuted {
+	if isMuted || i.isStoppedByUser(muteKey) {
 		i.peer.mutedPackets[capturedAt] = true
-	} else if endsWord && i == i.peer.getNewestInstance() {
+	}
+	if !isMuted && endsWord && i == i.peer.getNewestInstance() {
 		i.record.RecordSpokenWord(capturedAt)
 	}
 	i.engine.SendAudio(now, wire.AudioPacket{CapturedAt: now - duration, Payload: payload}, now-duration)
@@ -58,6 +59,10 @@ func (i *instance) PlayAudio(audio wire.AudioPacket) {
 		if i.expectedAudioCount--; i.expectedAudioCount < 0 {
 			sim.reportf("%s plays audio that nobody sent", i.name)
 		}
+		return
+	}
+	if i.peer.session.call != nil {
+		i.playParticipantAudio(audio)
 		return
 	}
 	packet := conversation.ParsePacket(audio.Payload)

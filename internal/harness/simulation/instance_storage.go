@@ -35,7 +35,12 @@ type storage struct {
 // openStore returns the state that an earlier instance stored.
 func (i *instance) openStore() (state []byte, err error) {
 	disk, s := i.peer.getDisk(), i.peer.session
-	listDurable := func(id wire.TransferID) wire.Ranges { return s.getFile(id).listDurableChunks(disk) }
+	listDurable := func(id wire.TransferID) wire.Ranges {
+		if s.isDelivery(id) {
+			return nil
+		}
+		return s.getFile(id).listDurableChunks(disk)
+	}
 	if i.stored, err = i.record.TapStore(chunkstore.NewOnFileSystem(disk, outputDirectory),
 		listDurable).OpenSession(s.id, i.peer.role); err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ func TestLadderClimbsAfterALastingRiseOfTheRoundTrip(t *testing.T) {
 		defer s.field.impairLinks(bothDirections, impairment{Traffic: allTraffic, Delay: 260 * time.Millisecond})()
 		sim.RunFor(40 * time.Second)
 		s.checkStatuses(t, wire.Status_HEALTHY)
-		defer s.field.dropRecords(packet.KindFragment, packet.KindParity, packet.KindPiece)()
+		defer s.field.dropRecords(packet.KindFragment, packet.KindParity, packet.KindStreamFragment, packet.KindPiece)()
 		hasClimbed := func() bool { return s.expert.getNewestInstance().grant.Step == wire.Step_PATH_RESTART }
 		assert.True(t, sim.RunUntil(degradedDeadline, hasClimbed))
 	})

@@ -130,14 +130,25 @@ func (s *session) checkConvergence() error {
 	return s.checkServerState()
 }
 
+// getSteadyPathLimit allows a session that keeps two relay paths the spare direct path that one with a single relay path may have.
+func getSteadyPathLimit(grant *wire.Grant) int {
+	if grant.GetMaxRelayCount() == 3 && grant.CountUsablePaths(wire.PathKind_RELAY) == 3 && grant.HasSparePath(wire.PathKind_DIRECT) {
+		return maxSteadyPathCount + 1
+	}
+	if grant.KeepsTwoRelays && grant.CountUsablePaths(wire.PathKind_RELAY) == 2 && grant.HasSparePath(wire.PathKind_DIRECT) &&
+		grant.FindPath(wire.PathID(grant.ActivePath)).GetKind() == wire.PathKind_DIRECT {
+		return maxSteadyPathCount + 1
+	}
+	return maxSteadyPathCount
+}
+
 func (s *session) checkServerState() error {
 	grant, summary := s.detail.State.Grant, s.detail.Summary
 	switch {
 	case summary.Status != s.getExpectedStatus():
 		return fmt.Errorf("the server shows %v (%v), expected %v", summary.Status, summary.Reason, s.getExpectedStatus())
-	case summary.Status == wire.Status_DEGRADED:
-		// Without a fresh frame, an attempt cannot end.
-	case grant.Outcome == wire.Outcome_OPEN, len(grant.Paths) > maxSteadyPathCount,
+	// Without a fresh frame, an attempt cannot end.
+	case grant.Outcome == wire.Outcome_OPEN && summary.Status != wire.Status_DEGRADED, len(grant.Paths) > getSteadyPathLimit(grant),
 		slices.ContainsFunc(grant.Paths, (*wire.Path).GetRetired):
 		return fmt.Errorf("the grant has an open attempt or an extra path: %s", analysis.FormatGrant(grant))
 	case s.simulator.Now()-s.requestedAt <= pollInterval:
@@ -239,6 +250,8 @@ func (p *peer) checkResources() error {
 			return fmt.Errorf("%s has not stopped", i.name)
 		case !slices.Equal(openPaths, expectedPaths):
 			return fmt.Errorf("%s has the paths %v open, expected %v", i.name, openPaths, expectedPaths)
+		case len(i.rendezvousLinks) > 0:
+			return fmt.Errorf("%s has %d rendezvous links, expected none", i.name, len(i.rendezvousLinks))
 		case len(i.sockets) != expectedSocketCount:
 			return fmt.Errorf("%s has %d sockets, expected %d", i.name, len(i.sockets), expectedSocketCount)
 		case isCurrent && !p.session.config.isStandbyDisabled && !i.hasConnectedRelayPath():

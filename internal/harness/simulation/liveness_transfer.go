@@ -60,7 +60,7 @@ func hasMissedConfirmation(shown transfer.Progress, record *wire.Transfer) bool 
 }
 
 // checkUnregistered accepts a promised transfer outside the registry only if the
-// session ended first and the sender reported the failure.
+// session ended first and the sender reported the failure. The receiver must hold nothing of the file.
 func (f *sourceFile) checkUnregistered(hasSessionEnded bool) error {
 	isReported := slices.ContainsFunc(f.sender.peer.instances, func(i *instance) bool {
 		return i.transfers[f.id].State.IsTerminal()
@@ -68,7 +68,7 @@ func (f *sourceFile) checkUnregistered(hasSessionEnded bool) error {
 	if f.isPromised && (!hasSessionEnded || !isReported) {
 		return errors.New("it was accepted, but has neither a registry record nor a reported failure")
 	}
-	return nil
+	return f.checkReceiverDisk(&wire.Transfer{State: wire.TransferState_TRANSFER_FAILED})
 }
 
 // hasCause reports whether a user action or a fault explains that file stays in state.
@@ -92,6 +92,8 @@ func (f *sourceFile) checkReceiverDisk(record *wire.Transfer) error {
 	case (digest != nil || record.State == wire.TransferState_TRANSFER_COMPLETED) && !bytes.Equal(digest, f.info.Digest):
 		return fmt.Errorf("it is %v and the received file has the digest %x, expected %x",
 			record.State, digest, f.info.Digest)
+	case digest != nil && record.Id == 0:
+		return errors.New("it has no record, but the file is published")
 	case digest != nil && record.State == wire.TransferState_TRANSFER_CANCELLED:
 		return errors.New("it is cancelled, but the file is published")
 	}

@@ -17,6 +17,7 @@ const (
 // loopDetector finds busy loops of one instance, during the faults too.
 type loopDetector struct {
 	dials, messages, operations, wakeups rateLimit
+	rendezvousLinks, rendezvousPackets   rateLimit
 	// attempts and paths restart when the other peer does, which a user causes.
 	attempts, paths             rateLimit
 	rejectedID, rejectedVersion uint64
@@ -33,6 +34,9 @@ func newLoopDetector() loopDetector {
 		wakeups:    rateLimit{eventName: "timer wakeups", maxCount: 1500, window: loopWindow},
 		attempts:   rateLimit{eventName: "attempts", maxCount: 30, window: recoveryWindow},
 		paths:      rateLimit{eventName: "new paths", maxCount: 16, window: recoveryWindow},
+
+		rendezvousLinks:   rateLimit{eventName: "rendezvous links", maxCount: 20, window: loopWindow},
+		rendezvousPackets: rateLimit{eventName: "rendezvous packets", maxCount: 150, window: loopWindow},
 	}
 }
 

@@ -63,3 +63,20 @@ func TestPictureMovesBesideSpeechOnANarrowDownlinkWithADeepQueue(t *testing.T) {
 		assert.Less(t, s.measureFrozenTime(40*time.Second), 3*time.Second, "seed %d", seed)
 	}
 }
+
+func TestRelayedCallPostponesItsSecondStandbyWhileTheUplinkIsNarrow(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := startDefaultCall(seed, 30*time.Millisecond, conversation.DefaultFormat)
+		s.field.impairLinks(bothDirections, impairment{Traffic: directTraffic, Loss: 1})
+		narrow := s.field.uplinks[0].up
+		narrow.setBottleneck(64_000, 500*time.Millisecond)
+		countRelayPaths := func() int { return s.expert.getNewestInstance().grant.CountUsablePaths(wire.PathKind_RELAY) }
+		s.simulator.RunFor(40 * time.Second)
+		assert.Equal(t, 1, countRelayPaths(), "seed %d", seed)
+
+		narrow.setBottleneck(5_000_000, 500*time.Millisecond)
+		s.simulator.RunFor(30 * time.Second)
+		assert.Equal(t, 2, countRelayPaths(), "seed %d", seed)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
@@ -53,17 +54,20 @@ func TestMuteAndPauseOnAnotherDeviceBindTheFirstWithoutAMajority(t *testing.T) {
 	for _, role := range []wire.Role{wire.Role_FIELD, wire.Role_EXPERT} {
 		for nodeIndex := range 3 {
 			runWithoutMajority(role, nodeIndex, func(s *session, user *peer, first *instance, restoreMajority func()) {
-				for _, value := range []bool{true, false, true} {
-					user.setMutedAndPaused(value)
-					s.checkFirstDevice(t, first, value)
+				for range 2 {
+					user.setMutedAndPaused(true)
+					s.checkFirstDevice(t, first, true)
+					assert.Equal(t, wire.ChoiceOrigin_OTHER_DEVICE, first.settings.Local.GetOrigin(wire.Setting_MUTE))
+					user.setMutedAndPaused(false)
+					s.checkFirstDevice(t, first, true)
+					first.setMutedAndPaused(false)
+					s.checkFirstDevice(t, first, false)
 				}
-				// The first device must not commit its pause as if that followed this resume.
-				user.getNewestInstance().applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, false)
+				user.setMutedAndPaused(true)
 				restoreMajority()
 				s.simulator.RunFor(15 * time.Second)
 				assert.Equal(t, wire.Reason_REPLACED, first.status.Reason)
-				local := user.getNewestInstance().settings.Local
-				assert.True(t, local.Muted && !local.VideoPaused && local.Generation == 2, "the choices are %v", local)
+				user.checkSilence(t, time.Second)
 			})
 		}
 	}
@@ -84,24 +88,43 @@ func TestLeaveOnAnotherDeviceStopsTheFirstWithoutAMajority(t *testing.T) {
 	})
 }
 
-func TestAnotherDeviceOverridesNoChoiceOnTheFirst(t *testing.T) {
+func TestEachStopOfAnotherDeviceAppliesOnce(t *testing.T) {
 	runWithoutMajority(wire.Role_FIELD, 2, func(s *session, user *peer, first *instance, _ func()) {
-		setOnFirst := func(value bool) {
-			first.applyAction(choiceKey{setting: wire.Setting_MUTE}, value)
-			first.applyAction(choiceKey{setting: wire.Setting_PAUSE_VIDEO}, value)
-			s.simulator.RunFor(time.Second)
+		for range 2 {
+			// Each earlier device keeps repeating its stops.
+			user.setMutedAndPaused(true)
+			s.checkFirstDevice(t, first, true)
+			first.setMutedAndPaused(false)
+			s.simulator.RunFor(30 * time.Second)
+			s.checkFirstDevice(t, first, false)
+			user.openOnDisk(memoryfs.New(s.simulator.Random))
+			s.simulator.RunFor(3 * time.Second)
 		}
-		// The older mute arrives after the unmute.
-		first.isSignalingBlocked, s.expert.getNewestInstance().isSignalingBlocked = true, true
-		user.setMutedAndPaused(true)
-		setOnFirst(false)
-		first.isSignalingBlocked = false
-		s.simulator.RunFor(30 * time.Second)
-		s.checkFirstDevice(t, first, false)
+	})
+}
 
-		setOnFirst(true)
-		user.setMutedAndPaused(false)
-		s.checkFirstDevice(t, first, true)
+func TestSecondDeviceWarnsWhileTheFirstMayStillSend(t *testing.T) {
+	runOnTwoDevices(func(sim *simulator, s *session, _ func(int)) {
+		s.field.setMutedAndPaused(false)
+		restartCluster := crashCluster(sim, nil)
+		s.field.changeDevice()
+		second := s.field.getNewestInstance()
+		assert.False(t, second.settings.OtherDeviceMaySend, "before any choice")
+		s.field.setMutedAndPaused(true)
+		sim.RunFor(20 * time.Second)
+		require.Less(t, sim.Now()-s.pictures[len(s.pictures)-1].takenAt, time.Second, "the first device sends")
+		assert.True(t, second.settings.OtherDeviceMaySend)
+
+		// The second device registers, and neither peer of the running call learns of it.
+		first, expert := s.field.instances[0], s.expert.getNewestInstance()
+		first.isSignalingBlocked, expert.isSignalingBlocked = true, true
+		restartCluster()
+		require.True(t, sim.RunUntil(time.Minute, func() bool { return second.settings.Local.Generation != 0 }))
+		assert.True(t, second.settings.OtherDeviceMaySend)
+
+		expert.isSignalingBlocked = false
+		require.True(t, sim.RunUntil(time.Minute, func() bool { return !second.settings.OtherDeviceMaySend }))
+		s.field.checkSilence(t, joinDuration)
 	})
 }
 
@@ -115,45 +138,6 @@ func TestPartitionedNodesPassChoicesAsTheDevicesMoveBetweenThem(t *testing.T) {
 		sim.RunFor(5 * time.Second)
 		s.checkFirstDevice(t, first, true)
 	})
-}
-
-func TestCopiedChoiceDoesNotOverrideALaterOneOnItsDevice(t *testing.T) {
-	for _, hasOwnChoice := range []bool{false, true} {
-		runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, restoreMajority func()) {
-			sim, second := s.simulator, user.getNewestInstance()
-			if hasOwnChoice {
-				first.applyAction(choiceKey{setting: wire.Setting_MUTE}, false)
-				sim.RunFor(time.Second)
-			}
-			user.setMutedAndPaused(true)
-			s.checkFirstDevice(t, first, true)
-			second.isUploadBlocked = true
-			user.setMutedAndPaused(false)
-			sim.runFault(40*time.Second, restoreMajority)
-			sim.RunFor(40 * time.Second)
-			assert.True(t, sim.cluster.readSession(s.id).GetPeer(wire.Role_FIELD).Intent.GetMuted(), "the copy is committed")
-			second.isUploadBlocked = false
-			sim.RunFor(20 * time.Second)
-			s.checkMutedAndPaused(t, false)
-		})
-	}
-}
-
-func TestNewestChoiceOfSeveralDevicesBindsTheFirst(t *testing.T) {
-	for _, value := range []bool{true, false} {
-		runWithoutMajority(wire.Role_FIELD, 0, func(s *session, user *peer, first *instance, _ func()) {
-			user.setMutedAndPaused(value)
-			user.setMutedAndPaused(!value)
-			user.disks = append(user.disks, memoryfs.New(s.simulator.Random))
-			user.startInstance()
-			s.simulator.RunFor(3 * time.Second)
-			user.setMutedAndPaused(value)
-			s.checkFirstDevice(t, first, value)
-			expected := first.settings.Local
-			s.simulator.RunFor(10 * time.Second)
-			assert.Same(t, expected, first.settings.Local, "a repeated choice has changed the settings")
-		})
-	}
 }
 
 func TestTokenOfAnEarlierSessionChangesNoChoiceWithoutAMajority(t *testing.T) {

@@ -29,6 +29,8 @@ type path struct {
 	instance *instance
 	config   *wire.PathConfig
 	handler  transport.Handler
+	// sessionPathID differs from the ID in config at a device's secondary leg.
+	sessionPathID wire.PathID
 	// index is the position in the session's paths.
 	index   int
 	traffic trafficSet
@@ -48,6 +50,10 @@ type path struct {
 	isClosed         bool
 	// callbackAt keeps delayed callbacks in order.
 	callbackAt time.Duration
+	// generation is that of instance. The relay has been in contact with a leader that
+	// has revoked the path's ticket from revokedSince until revocationSeenAt.
+	generation                     uint64
+	revokedSince, revocationSeenAt time.Duration
 }
 
 // description is the payload of a path's description. A candidate is an uplink's index and generation.
@@ -60,9 +66,9 @@ type description struct {
 type modelTransport struct{ instance *instance }
 
 func (t modelTransport) OpenPath(_ wire.Role, config *wire.PathConfig, h transport.Handler) (transport.Path, error) {
-	i, s := t.instance, t.instance.peer.session
-	p := &path{instance: i, config: config, handler: h, index: len(s.paths), traffic: directTraffic}
-	s.paths = append(s.paths, p)
+	i, s := t.instance, t.instance.peer.session.getPathOwner()
+	p := &path{instance: i, config: config, handler: h, index: len(s.paths), traffic: directTraffic, generation: i.grant.GetGeneration(i.peer.role)}
+	s.paths, p.sessionPathID = append(s.paths, p), i.engine.GetSessionPathID(wire.PathID(config.Id))
 	for _, r := range i.simulator.relays {
 		if r.id == config.RelayId {
 			p.relay, p.traffic = r, relayTraffic
@@ -160,8 +166,8 @@ func (p *path) SetRemoteDescription(payload []byte) {
 	var received description
 	checkError(json.Unmarshal(payload, &received))
 	i := p.instance
-	remote := i.peer.session.paths[received.Index]
-	if remote.config.Id != p.config.Id || p.remote != nil && p.remote != remote {
+	remote := i.peer.session.getPathOwner().paths[received.Index]
+	if remote.sessionPathID != p.sessionPathID || p.remote != nil && p.remote != remote {
 		i.simulator.reportf("%s applied the description of path %d of %s to path %d",
 			i.name, remote.config.Id, remote.instance.name, p.config.Id)
 		return

@@ -164,11 +164,22 @@ func (p *path) sendPacket(r *route, size int, isCheck bool, arrive func(local *u
 	p.instance.peer.transmitUp(r.local, p.traffic, size, func() {
 		r.sentFrom = r.local.getAddress()
 		source, destination := r.sentFrom, r.remote
-		if p.relay != nil {
-			source, destination = p.forwardAtRelay(source, destination, isCheck)
+		deliver := func() {
+			if destination.isCurrent() && p.remote.passesNAT(source, destination) {
+				p.remote.receivePacket(destination, p.traffic, size, func() { arrive(destination.uplink, source) })
+			}
 		}
-		if destination.isCurrent() && p.remote.passesNAT(source, destination) {
-			p.remote.receivePacket(destination, p.traffic, size, func() { arrive(destination.uplink, source) })
+		if p.relay == nil {
+			deliver()
+			return
+		}
+		source, destination = p.forwardAtRelay(source, destination, isCheck)
+		switch sim := p.instance.simulator; {
+		case sim.drawBool(p.relay.loss):
+		case p.relay.delay > 0:
+			sim.Schedule(p.relay.delay, deliver)
+		default:
+			deliver()
 		}
 	})
 }

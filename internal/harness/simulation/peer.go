@@ -35,6 +35,8 @@ type peer struct {
 	failsPaths bool
 	// mutedPackets holds the capture time of each audio packet that overlaps a mute.
 	mutedPackets map[time.Duration]bool
+	// undecodableThumbnailCount counts the delta thumbnails that reached the decoder without their reference.
+	undecodableThumbnailCount int
 	// corruptDatagram, if set, replaces each datagram that the peer sends.
 	corruptDatagram func([]byte) []byte
 
@@ -42,6 +44,8 @@ type peer struct {
 	// connectedNumber is the number of the newest instance that has connected a path.
 	connectedNumber int
 	choices         map[choiceKey]choice
+	// keepsImposedStops makes the user ignore a mute or a pause that the product has imposed.
+	keepsImposedStops bool
 }
 
 func formatRole(role wire.Role) string { return strings.ToLower(role.String()) }
@@ -111,7 +115,7 @@ func (p *peer) crashDevice(isPowerLoss bool) {
 }
 
 // changeDevice opens the session on an empty disk. It does nothing while the current
-// disk alone has an action or an offer, because no promise covers their loss.
+// disk alone has an offer, or an action other than an attended mute or pause, because no promise covers their loss.
 func (p *peer) changeDevice() {
 	current := p.getRunningInstance()
 	if current == nil || current.settings.Local.GetGeneration() == 0 || current.status.Status == wire.Status_ENDED {
@@ -119,7 +123,10 @@ func (p *peer) changeDevice() {
 	}
 	var state wire.PeerState
 	checkError(state.UnmarshalVT(current.state))
-	if len(state.PendingActions) > 0 || slices.ContainsFunc(state.OutgoingFiles, func(file *wire.OutgoingFile) bool {
+	isLosable := func(action *wire.Action) bool {
+		return !p.session.config.isAttended || action.Setting != wire.Setting_MUTE && action.Setting != wire.Setting_PAUSE_VIDEO
+	}
+	if slices.ContainsFunc(state.PendingActions, isLosable) || slices.ContainsFunc(state.OutgoingFiles, func(file *wire.OutgoingFile) bool {
 		return current.transfers[wire.TransferID(file.Id)].State == wire.TransferState_NO_TRANSFER_STATE
 	}) {
 		return

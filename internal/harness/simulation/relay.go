@@ -3,9 +3,12 @@ package simulation
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/galewright/galewright/internal/server/grayfailure"
 	"github.com/galewright/galewright/internal/server/relay/control"
 	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/server/relay/rendezvous"
 	"github.com/galewright/galewright/internal/server/relay/reservation"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
@@ -16,12 +19,14 @@ type relayRates struct{ start, limit int64 }
 
 var busyRelayRates, idleRelayRates = relayRates{400_000, 2_000_000}, relayRates{1_000_000, 50_000_000}
 
-// relay is a model of a TURN server around the real reservation table. It implements reservation.Owner.
+// relay is a model of a TURN server around the real reservation table and rendezvous. It implements reservation.Owner.
 type relay struct {
+	simulator   *simulator
 	id          string
 	incarnation uint64
-	// table is nil while the relay is stopped.
-	table *reservation.Table
+	// table and rendezvous are nil while the relay is stopped.
+	table      *reservation.Table
+	rendezvous *rendezvous.Table
 	// paths holds the reserved paths by username.
 	paths      map[string]*control.Path
 	isDraining bool
@@ -31,12 +36,18 @@ type relay struct {
 	ignoresUrgency bool
 	// dropsPackets makes the relay forward nothing although it reports to the signaling nodes.
 	dropsPackets bool
+	// loss and delay apply to each packet that the relay forwards.
+	loss  float64
+	delay time.Duration
+	// evidence is shared by all nodes, as the relay's reports make it.
+	evidence grayfailure.Evidence
 	// disconnectedNodes has one bit for each node ID without a control connection.
 	disconnectedNodes uint64
+	wallClockOffset   time.Duration
 }
 
-func newRelay(id string) *relay {
-	r := &relay{id: id}
+func newRelay(sim *simulator, id string) *relay {
+	r := &relay{simulator: sim, id: id}
 	r.startProcess()
 	return r
 }
@@ -45,10 +56,11 @@ func (r *relay) startProcess() {
 	if r.table == nil {
 		r.incarnation++
 		r.table, r.paths, r.isDraining = reservation.NewTable(r), map[string]*control.Path{}, false
+		r.startRendezvous()
 	}
 }
 
-func (r *relay) stopProcess() { r.table, r.paths = nil, nil }
+func (r *relay) stopProcess() { r.table, r.rendezvous, r.paths = nil, nil, nil }
 
 func (r *relay) isConnectedTo(node core.NodeID) bool {
 	return r.table != nil && r.disconnectedNodes&(1<<node) == 0
@@ -60,7 +72,7 @@ func (r *relay) SetPath(path *control.Path) { r.paths[path.Username] = path }
 func (r *relay) RemovePath(username string) { delete(r.paths, username) }
 
 // HasTraffic keeps every path beyond its lease, so that expiry cannot hide a leaked reservation.
-func (r *relay) HasTraffic(string) bool { return true }
+func (r *relay) HasTraffic(string, time.Duration) bool { return true }
 
 // relayPool is one node's view of the relays. It implements leader.Relays.
 type relayPool struct {
@@ -90,6 +102,10 @@ func (p relayPool) placeOnMatch(matches func(*relay) bool) (pool.Placement, erro
 	if len(candidates) == 0 {
 		return pool.Placement{}, pool.ErrNoCapacity
 	}
+	isDegraded := func(r *relay) bool { return r.evidence.IsDegraded() }
+	if working := slices.DeleteFunc(slices.Clone(candidates), isDegraded); len(working) > 0 {
+		candidates = working
+	}
 	chosen, rates := drawElement(p.simulator, candidates...), cmp.Or(p.simulator.config.relayRates, busyRelayRates)
 	return pool.Placement{RelayID: chosen.id, Incarnation: chosen.incarnation, StartRate: rates.start,
 		RateCap: rates.limit}, nil
@@ -98,11 +114,33 @@ func (p relayPool) placeOnMatch(matches func(*relay) bool) (pool.Placement, erro
 func (relayPool) ListSTUNURLs([]string) []string { return nil }
 func (relayPool) ReportFailure(string)           {}
 
+func (p relayPool) ReportComplaint(relayID string) {
+	for _, r := range p.simulator.relays {
+		if r.id == relayID {
+			p.simulator.logf(r.id, "a session complains")
+			r.evidence.AddComplaints(p.server.Now(), 1)
+		}
+	}
+}
+
+func (p relayPool) judgeRelays() {
+	var servers []grayfailure.Server
+	for _, r := range p.simulator.relays {
+		servers = append(servers, grayfailure.Server{Evidence: &r.evidence, UserCount: len(r.paths), Capacity: 1})
+	}
+	grayfailure.JudgeServers(p.server.Now(), servers)
+}
+
 func (p relayPool) ListRelays() []pool.Status {
+	p.judgeRelays()
 	statuses := make([]pool.Status, len(p.simulator.relays))
 	for index, r := range p.simulator.relays {
 		statuses[index] = pool.Status{
 			RelayID: r.id, Incarnation: r.incarnation, Alive: r.isConnectedTo(p.server.ID), Draining: r.isDraining,
+			Degraded: r.evidence.IsDegraded(),
+		}
+		if p.simulator.config.hasRegions {
+			statuses[index].Region = r.id
 		}
 	}
 	return statuses
@@ -146,6 +184,7 @@ func (s *shardReservations) sendSnapshots() {
 	for _, r := range s.simulator.relays {
 		if r.isConnectedTo(s.server.ID) {
 			r.table.Apply(s.simulator.Now(), s.buildSnapshot(r.id))
+			r.rendezvous.RecordLeader(s.simulator.Now())
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/simulation/memoryfs"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // runUntilNextPicture returns just after the expert has shown one more picture.
@@ -63,7 +63,6 @@ func TestPictureAfterARestartIsNoFreezeWithoutTheExpertsSignaling(t *testing.T) 
 }
 
 func TestAbsenceIsRecordedIfTheExpertChangesDevicesJustAfterItsReturn(t *testing.T) {
-	knownissue.ExpectFailure(t, "the absence has no record")
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		s.closeExpert(20*time.Second, false)
@@ -77,9 +76,11 @@ func TestAbsenceIsRecordedIfTheExpertChangesDevicesJustAfterItsReturn(t *testing
 }
 
 func TestFreezeIsOneRecordIfTheExpertGoesOfflineWhileTheTechniciansProgramIsClosed(t *testing.T) {
-	knownissue.ExpectFailure(t, "the freeze is split")
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
+		for _, closed := range s.field.getNewestInstance().sockets {
+			closed.server.Execute(closed.accepted.HandleFarewell)
+		}
 		s.field.crashDevice(false)
 		sim.RunFor(4 * time.Second)
 		sim.runFault(25*time.Second, s.expert.impairLinks(bothDirections, blackout))
@@ -87,5 +88,46 @@ func TestFreezeIsOneRecordIfTheExpertGoesOfflineWhileTheTechniciansProgramIsClos
 		sim.RunFor(15 * time.Second)
 		require.NotEmpty(t, s.listFreezeRecords())
 		assert.Len(t, s.listFreezeRecords(), 1, "the freeze is split")
+	})
+}
+
+func TestHandoverToAnotherDeviceIsNoReload(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		s.closeExpert(3*time.Second, true)
+		sim.RunFor(15 * time.Second)
+		checkFreezes(t, s, s.listPictureGaps(0), explanation{wire.FreezeSource_EXPERT_HANDOVER, wire.FreezeEnd_HANDOVER_COMPLETED})
+	})
+}
+
+func TestFreezeIsRecordedDuringTheCallIfTheExpertNeverHasSignalingAgain(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(joinDuration)
+		restoreCamera := failMedia(sim, s.field)
+		s.expert.restartProgram(2*time.Second, false)
+		sim.RunFor(3 * time.Second)
+		defer s.expert.impairLinks(bothDirections, signalingBlackout)()
+		restoreCamera()
+		s.checkRecordsAfterSettling(t)
+	})
+}
+
+func TestUsualFreezesAreRecordedWithoutARevision(t *testing.T) {
+	runSession(t, func(sim *simulator, s *session) {
+		sim.RunFor(time.Minute)
+		require.Nil(t, sim.cluster.readSession(s.id).Freezes, "a working call stores nothing")
+		for _, duration := range []time.Duration{1500 * time.Millisecond, 5 * time.Second, 40 * time.Second} {
+			s.runFreeze(duration)
+			sim.RunFor(15 * time.Second)
+			s.expert.restartProgram(duration, false)
+			sim.RunFor(15 * time.Second)
+		}
+		s.field.leaveCall()
+		sim.RunFor(5 * time.Second)
+		require.Zero(t, sim.cluster.readSession(s.id).Freezes.WithdrawnCount)
+		require.GreaterOrEqual(t, len(s.listFreezeRecords()), 6)
+		for _, record := range s.listFreezeRecords() {
+			require.Zero(t, record.Revision)
+		}
 	})
 }

@@ -1,14 +1,15 @@
 package simulation
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
@@ -89,6 +90,16 @@ func checkCancellationAfterRestore(t *testing.T, test restoredCancellation) {
 	reconnectReceiver()
 	sim.RunFor(time.Minute)
 	require.Nil(t, file.hashReceivedFile(), cancelledFileMessage)
+	if test.isReceiverFirst {
+		reconnectSender()
+		sim.RunFor(time.Minute)
+		require.Nil(t, file.hashReceivedFile(), cancelledFileMessage)
+	}
+	if test.isReceiverFirst && test.isOfferLost {
+		// The receiver has ended the session, and has waited for the sender in vain.
+		expectedState = wire.TransferState_TRANSFER_FAILED
+		file.requireWithheld(t)
+	}
 	require.Equal(t, expectedState, s.expert.getNewestInstance().transfers[file.id].State)
 }
 
@@ -101,8 +112,88 @@ func TestMissedCancellationHoldsAfterARestore(t *testing.T) {
 }
 
 func TestMissedCancellationHoldsAfterARestoreWhileTheSenderIsOffline(t *testing.T) {
-	knownissue.ExpectFailure(t, cancelledFileMessage)
-	checkCancellationAfterRestore(t, restoredCancellation{isCancellationLost: true, isReceiverFirst: true})
+	for _, test := range []restoredCancellation{{}, {isOfferLost: true}} {
+		test.isCancellationLost, test.isReceiverFirst = true, true
+		for _, test.restartsPeers = range []bool{false, true} {
+			t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) { checkCancellationAfterRestore(t, test) })
+		}
+	}
+}
+
+// requireWithheld requires that the expert keeps the file durably and unpublished, and has said where.
+func (f *sourceFile) requireWithheld(t *testing.T) {
+	receiver, path := f.sender.peer.getOtherPeer(), ".galewright/withheld/"+f.id.String()+"/"+f.info.Name
+	content, isKept := receiver.getDisk().ReadDurable(path)
+	require.True(t, isKept, "the receiver deleted a verified file")
+	require.EqualValues(t, f.info.Digest, new(sha256.Sum256(content))[:])
+	require.Nil(t, f.hashReceivedFile())
+	outcome := receiver.getNewestInstance().transfers[f.id]
+	require.Equal(t, wire.TransferState_TRANSFER_FAILED, outcome.State)
+	require.Contains(t, outcome.Failure, filepath.FromSlash(path))
+}
+
+// The file arrives while no node runs. The backup lacks a later choice, so the restore ends the session.
+func TestFileThatArrivedWithoutARegistryIsPublishedOnItsSendersApproval(t *testing.T) {
+	for _, isOfferLost := range []bool{false, true} {
+		for _, senderDelay := range []time.Duration{0, 10 * time.Second} {
+			sim, s := startFileSession()
+			restoreBackup := backUpShard(t, s)
+			sender, receiver := s.field.getNewestInstance(), s.expert.getNewestInstance()
+			sender.sendFile(64 * chunkSize)
+			file := s.files[0]
+			require.True(t, sim.RunUntil(time.Minute, func() bool { return receiver.transfers[file.id].State == wire.TransferState_TRANSFER_ACTIVE }))
+			if !isOfferLost {
+				restoreBackup = backUpShard(t, s)
+			}
+			receiver.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
+			sim.RunFor(100 * time.Millisecond)
+			sim.cluster.servers[0].stopProcess(true)
+			require.True(t, sim.RunUntil(time.Minute, func() bool { return receiver.hasVerifiedFile(file.id) }))
+			reconnectSender := s.field.impairLinks(bothDirections, blackout)
+			sim.cluster.servers[0].Start()
+			restoreBackup()
+			require.True(t, sim.RunUntil(time.Minute, func() bool { return sim.cluster.readSession(s.id).HasEnded() }))
+			sim.RunFor(senderDelay)
+			require.Nil(t, file.hashReceivedFile())
+
+			reconnectSender()
+			sim.RunFor(time.Minute)
+			require.NotNil(t, file.hashReceivedFile(), "offer lost %t, sender delay %v", isOfferLost, senderDelay)
+			if assertCompleted(t, file.id, s.expert); !isOfferLost {
+				assertCompleted(t, file.id, s.field)
+			}
+		}
+	}
+}
+
+// The transfer is paused, so no save follows the rollback.
+func TestTransferOfAnOnlineReceiverEndsConfirmedAfterARollback(t *testing.T) {
+	for _, losesCommit := range []bool{false, true} {
+		sim, s := startFileSession()
+		sender := s.field.getNewestInstance()
+		sender.sendFile(64 * chunkSize)
+		file := s.files[0]
+		sender.applyAction(choiceKey{wire.Setting_PAUSE_TRANSFER, file.id}, true)
+		sim.RunFor(5 * time.Second)
+		restoreBackup := backUpShard(t, s)
+		if losesCommit {
+			sender.applyAction(choiceKey{setting: wire.Setting_MUTE}, true)
+			sim.RunFor(time.Second)
+		}
+		restoreBackup()
+		sim.RunFor(time.Minute)
+		if require.Equal(t, losesCommit, sim.cluster.readSession(s.id).HasEnded()); !losesCommit {
+			require.Equal(t, wire.Status_HEALTHY, sender.status.Status)
+			// Both peers have returned, so no confirmation is needed.
+			s.expert.crashDevice(true)
+			s.field.leaveCall()
+			sim.RunFor(time.Minute)
+		}
+		record := sim.cluster.readSession(s.id).Transfers[0]
+		require.Equal(t, wire.TransferState_TRANSFER_FAILED, record.State)
+		require.Zero(t, record.UnconfirmedSince, "loses a commit: %t", losesCommit)
+		require.Equal(t, "the session ended", sender.transfers[file.id].Failure)
+	}
 }
 
 // checkVerifiedFileAfterRestore restores a backup that lacks a file whose receiver has crashed before it saw finalizing.
@@ -127,11 +218,16 @@ func checkVerifiedFileAfterRestore(t *testing.T, maxDiskDelay, absence time.Dura
 
 	s.expert.startInstance()
 	sim.RunFor(time.Minute)
+	if absence > leader.DefaultRetention {
+		// A tombstone does not keep the sender's approval.
+		file.requireWithheld(t)
+		return
+	}
 	require.NotNil(t, file.hashReceivedFile(), "the receiver deleted a saved file")
 	require.Equal(t, wire.TransferState_TRANSFER_COMPLETED, s.expert.getNewestInstance().transfers[file.id].State)
 }
 
-func TestSavedFileThatABackupLacksIsPublished(t *testing.T) {
+func TestSavedFileThatABackupLacksIsKept(t *testing.T) {
 	for _, maxDiskDelay := range []time.Duration{0, 2 * time.Second} {
 		for _, absence := range []time.Duration{time.Minute, leader.DefaultRetention + 2*time.Minute} {
 			t.Run(fmt.Sprintf("disk delay %v, absence %v", maxDiskDelay, absence), func(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,15 @@ type sessionConfig struct {
 	hasFixedCandidates                 bool
 	isVideoDisabled, isStandbyDisabled bool
 	speech                             scenario.Speech
+	// lacksSecondaryLegs makes the devices of a group call behave as those of earlier releases do.
+	lacksSecondaryLegs bool
+	// lacksTickets makes both peers behave as those of earlier releases and custom transports do.
+	lacksTickets bool
+	// isAttended omits the choices with which an unattended peer sends after a change of devices.
+	isAttended bool
+	// fixedEncoder is nil for a camera whose encoder follows the engine's plans.
+	fixedEncoder  *fixedEncoder
+	cameraLatency time.Duration
 }
 
 func (sim *simulator) drawSessionConfig() sessionConfig {
@@ -37,6 +47,8 @@ func (sim *simulator) drawSessionConfig() sessionConfig {
 		hasFixedCandidates: sim.drawBool(0.3),
 		isVideoDisabled:    sim.drawBool(0.15),
 		isStandbyDisabled:  sim.drawBool(0.2),
+		lacksTickets:       sim.drawBool(0.1),
+		isAttended:         sim.drawBool(0.85),
 	}
 	if sim.drawBool(0.3) {
 		drawn.speech = scenario.Speech{Format: sparseSpeech, MaxDelay: drawElement(sim, 0, 0, time.Second)}
@@ -65,6 +77,12 @@ type session struct {
 	config        sessionConfig
 	recorder      *history.Recorder
 	field, expert *peer
+	// call and device are nil unless the session is a leg. The other peer is then the SFU. removedAt is 0 without a removal.
+	call      *groupCall
+	device    *peer
+	removedAt time.Duration
+	// primary is set in a standby leg, which shares its device and its list of paths.
+	primary *session
 	// files is indexed by transfer ID minus 1, and paths by description.
 	files []*sourceFile
 	paths []*path
@@ -94,7 +112,9 @@ func (sim *simulator) addSession(id string, config sessionConfig, fieldUplinks, 
 
 func (s *session) startPeers() {
 	for _, p := range s.listPeers() {
-		s.simulator.Schedule(s.simulator.DrawDuration(s.config.maxJoinDelay), p.ensureInstance)
+		if s.call == nil || p == s.device {
+			s.simulator.Schedule(s.simulator.DrawDuration(s.config.maxJoinDelay), p.ensureInstance)
+		}
 	}
 }
 
@@ -109,7 +129,7 @@ func (s *session) finishHistory(timeZero time.Duration, description history.Desc
 			s.recorder.RecordReceivedDigest(file.id, digest)
 		}
 	}
-	description.ID = s.id
+	description.ID = cmp.Or(description.ID, s.id)
 	if state := s.detail.GetState(); state != nil {
 		description.Registry = registrystate.Convert(state)
 		for _, attempt := range state.Attempts {

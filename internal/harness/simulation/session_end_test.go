@@ -103,6 +103,8 @@ func TestFreezesAreRecordedAfterALeaveThatAnotherDeviceVoids(t *testing.T) {
 		changeAddress(sim, s.field)
 		restoreSignaling()
 		openDevice(1)
+		s.field.setMutedAndPaused(false)
+		sim.RunFor(joinDuration)
 		s.runFreeze(5 * time.Second)
 		sim.RunFor(5 * time.Second)
 		gaps := s.listPictureGaps(0)

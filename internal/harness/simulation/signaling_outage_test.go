@@ -11,10 +11,12 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// Without signaling, a session stays on its standby, which no attempt has put in use. When signaling returns,
-// the first update may show that path as retired, and the overdue wait then discards the evidence on it.
+// Without signaling, a session whose direct path cannot gather again stays on its standby, which no attempt has put in use.
+// When signaling returns, the first update may show that path as retired, and the overdue wait then discards the evidence on it.
 func TestRetiredStandbyKeepsCarryingVideoAfterSignalingOutage(t *testing.T) {
-	runSession(t, func(sim *simulator, s *session) {
+	chosen := newSessionConfig(40*time.Millisecond, 5*time.Millisecond)
+	chosen.hasFixedCandidates = true
+	runConfiguredSession(t, chosen, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		expert := s.expert.getNewestInstance()
 		standby := expert.grant.Paths[len(expert.grant.Paths)-1]

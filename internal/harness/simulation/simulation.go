@@ -51,15 +51,19 @@ type config struct {
 	// retention is leader.Policy.Retention.
 	retention time.Duration
 
-	nodeCount, relayCount int
-	admission             admission.Config
-	snapshotBytes         int
-	sessions              []sessionConfig
+	nodeCount, relayCount, sfuCount int
+	admission                       admission.Config
+	snapshotBytes                   int
+	sessions                        []sessionConfig
+	// lacksStorage starts the SFUs without a bucket.
+	lacksStorage bool
 	// relayRates defaults to busyRelayRates, and video to smallVideo.
 	relayRates relayRates
 	video      scenario.Video
 	// leavesAtLastByte makes a user who sees a file at 100% likely to leave.
 	leavesAtLastByte bool
+	// hasRegions puts each relay into a region of its own.
+	hasRegions bool
 }
 
 // simulator is one run.
@@ -71,6 +75,8 @@ type simulator struct {
 
 	cluster  *cluster
 	relays   []*relay
+	sfus     []*sfuMachine
+	bucket   *bucket
 	sessions []*session
 	faults   faultInjector
 }
@@ -86,9 +92,9 @@ func (sim *simulator) drawConfig() config {
 	drawn := config{
 		nodeCount: 3, relayCount: drawElement(sim, 1, 2, 3),
 		admission: admission.Config{
-			RatePerSecond: drawElement(sim, 0.5, 2, 400, 400), Capacity: drawElement(sim, 1, 100, 100),
+			RatePerSecond: drawElement(sim, 0.5, 2, 4, 400, 400), Capacity: drawElement(sim, 1, 100, 100),
 		},
-		snapshotBytes: drawElement(sim, 1<<10, 1<<20),
+		snapshotBytes: drawElement(sim, 1<<10, 1<<20), hasRegions: sim.drawBool(0.5),
 	}
 	if sim.drawBool(0.1) {
 		drawn.nodeCount = drawElement(sim, 5, 6)
@@ -126,9 +132,14 @@ func (sim *simulator) startCluster(config config) {
 	sim.config = config
 	sim.logf("run", "%+v", config)
 	for index := range config.relayCount {
-		sim.relays = append(sim.relays, newRelay(fmt.Sprint("relay-", index+1)))
+		sim.relays = append(sim.relays, newRelay(sim, fmt.Sprint("relay-", index+1)))
 	}
 	sim.cluster = newCluster(sim)
+	sim.bucket = &bucket{simulator: sim, objects: map[string][]byte{}}
+	for index := range config.sfuCount {
+		sim.sfus = append(sim.sfus, &sfuMachine{simulator: sim, id: fmt.Sprint("sfu-", index+1)})
+		sim.sfus[index].startProcess()
+	}
 	if !sim.RunUntil(bootstrapTimeout, sim.cluster.IsReady) {
 		sim.reportf("the cluster is not ready after %v", bootstrapTimeout)
 	}

@@ -108,6 +108,7 @@ func TestTimeline(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed <= *firstSeed+*seedCount/20; seed++ {
 		var first, second strings.Builder
 		expected := Run(seed, nil)

@@ -58,7 +58,11 @@ func (s *stream) transmitSegments() {
 	sim, through := s.socket.instance.simulator, s.socket.address.uplink
 	for ; len(s.unsent) > 0 && s.socket.address.isCurrent(); s.unsent = s.unsent[1:] {
 		segment := s.unsent[0]
-		if !s.transmit(through, signalingTraffic, segment.size+segmentOverhead, func() { s.segmentArrived(segment) }) {
+		arrive := func() { s.segmentArrived(segment) }
+		if delay := s.socket.server.peerDelay; delay > 0 {
+			arrive = func() { sim.Schedule(delay, func() { s.segmentArrived(segment) }) }
+		}
+		if sim.drawBool(s.socket.server.peerLoss) || !s.transmit(through, signalingTraffic, segment.size+segmentOverhead, arrive) {
 			sim.Schedule((minRetransmissionTimeout+2*through.getDelay())<<s.lossCount, s.transmitSegments)
 			s.lossCount++
 			return
@@ -174,12 +178,6 @@ func (s *socket) Send(payload []byte) {
 			s.record.RecordReceived(payload)
 			i.observeMessage(message)
 		}
-		if message.DeviceChoices != nil && i.deviceChoicesDelay > 0 {
-			i.simulator.Schedule(i.deviceChoicesDelay, func() {
-				i.handleEvent(func(now time.Duration) { i.engine.HandleMessage(now, s.id, message) })
-			})
-			return
-		}
 		i.engine.HandleMessage(now, s.id, message)
 	})
 }
@@ -192,6 +190,7 @@ func (s *socket) Close() {
 }
 
 func (i *instance) observeMessage(message *wire.ServerMessage) {
+	i.nodeHeardAt = i.simulator.Now()
 	if update := message.Update; update != nil {
 		i.logf("received the update from version %d to %d", update.BaseVersion, update.Version)
 		i.receivedVersion = max(i.receivedVersion, update.Version)

@@ -6,12 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestPeerBehindAResettingMiddleboxIsNotAbsent(t *testing.T) {
-	knownissue.ExpectFailure(t, "a running peer is reported as absent")
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		defer s.field.impairLinks(bothDirections, blackout)()
@@ -22,7 +20,9 @@ func TestPeerBehindAResettingMiddleboxIsNotAbsent(t *testing.T) {
 		}
 		sim.RunFor(20 * time.Second)
 		status := s.expert.getNewestInstance().status
-		require.NotEqual(t, wire.Status_HEALTHY, status.Status)
-		require.NotEqual(t, wire.Reason_PEER_ABSENT, status.Reason, "a running peer is reported as absent")
+		require.Equal(t, wire.Status_DEGRADED, status.Status)
+		require.Equal(t, wire.Reason_CONNECTION_CLOSED, status.Reason)
+		require.Equal(t, wire.Status_DEGRADED, s.getServerStatus())
+		require.Equal(t, wire.Reason_CONNECTION_CLOSED, s.detail.Summary.Reason)
 	})
 }

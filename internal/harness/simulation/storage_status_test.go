@@ -10,6 +10,7 @@ import (
 )
 
 func TestBlockedDiskIsReportedBeforeTheWindowFills(t *testing.T) {
+	t.Parallel()
 	failDisk := func(sim *simulator, p *peer) func() {
 		return setTemporarily(sim, p.name, &p.getDisk().FailureRatio, 1, 0)
 	}

@@ -38,6 +38,7 @@ func measurePhoto(t *testing.T, delay time.Duration, isUrgent bool) (duration ti
 }
 
 func TestUrgentPhotoCrossesANarrowLinkWithoutAStall(t *testing.T) {
+	t.Parallel()
 	// The explicit minimum bitrate of a simulated session forbids a thumbnail, which a satellite link needs for 25 s.
 	for delay, limit := range map[time.Duration]time.Duration{
 		20 * time.Millisecond: 25 * time.Second, 100 * time.Millisecond: 25 * time.Second, 300 * time.Millisecond: 27 * time.Second,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -69,6 +70,10 @@ func (i *instance) applyAction(key choiceKey, value bool) {
 		i.peer.choices[key] = choice{value: value}
 	} else if errors.Is(err, history.ErrNotStored) {
 		i.peer.choices[key] = choice{value, i}
+		// As in package native. A slow disk has not refused the state yet.
+		if value && (key == muteKey || key == pauseKey) && i.peer.maxDiskDelay <= healthyDiskDelay {
+			_ = store.MarkStateStale(i.stored)
+		}
 	}
 }
 

@@ -68,20 +68,26 @@ func (p *Program) Start(label, logPath string, environment ...string) (*Process,
 	command := exec.Command(executable, p.Name, label)
 	command.Env = append(os.Environ(), environment...)
 	command.Stderr = log
-	command.SysProcAttr = newProcessAttributes()
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return nil, fmt.Errorf("subprocess: %w", err)
 	}
-	process := &Process{command: command, exited: make(chan struct{})}
-	started := make(chan error)
-	go process.run(started)
-	if err := <-started; err != nil {
+	process, err := StartCommand(command)
+	if err != nil {
 		return nil, fmt.Errorf("subprocess: start %s: %w", label, err)
 	}
 	process.Client = NewClient(pipeConn{output, input})
 	return process, nil
+}
+
+// StartCommand starts another program as a child that does not outlive this process on Linux. Its Client is nil.
+func StartCommand(command *exec.Cmd) (*Process, error) {
+	command.SysProcAttr = newProcessAttributes()
+	process := &Process{command: command, exited: make(chan struct{})}
+	started := make(chan error)
+	go process.run(started)
+	return process, <-started
 }
 
 func (p *Process) run(started chan<- error) {

@@ -1,4 +1,4 @@
-// Package bitstream reads the headers of encoded VP8 and H.264 frames.
+// Package bitstream inspects encoded VP8 and H.264 frames without decoding them.
 package bitstream
 
 import (
@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -20,9 +19,10 @@ const (
 	vp8DimensionMask = 0x3fff
 	annexBStartCode  = "\x00\x00\x01"
 	unitTypeMask     = 0x1f
-	sliceTypeB       = 1
-	sliceTypeOnlyB   = 6
 )
+
+// ErrBidirectionalFrame refuses a B-frame, which would delay every picture by the encoder's reordering.
+var ErrBidirectionalFrame = errors.New("an H.264 frame is a B-frame; disable B-frames in the encoder")
 
 // Resolution is the size of a picture in pixels.
 type Resolution struct{ Width, Height int }
@@ -32,6 +32,8 @@ func ValidateFrame(frame wire.Frame) error {
 	switch payload := frame.Payload; {
 	case len(payload) > wire.MaxFrameSize:
 		return fmt.Errorf("a frame has %d bytes, limit %d", len(payload), wire.MaxFrameSize)
+	case frame.Encoding == wire.EncodingThumbnail && len(payload) > wire.MaxThumbnailSize:
+		return fmt.Errorf("a thumbnail has %d bytes, limit %d", len(payload), wire.MaxThumbnailSize)
 	case frame.Codec == wire.CodecVP8:
 		if frame.Keyframe && isAnnexB(payload) && !isVP8Keyframe(payload) {
 			return errors.New("a keyframe is in Annex B format, but the configured codec is VP8")
@@ -39,7 +41,7 @@ func ValidateFrame(frame wire.Frame) error {
 	case !isAnnexB(payload):
 		return errors.New("an H.264 frame does not begin with an Annex B start code")
 	case hasBidirectionalSlice(payload):
-		return errors.New("an H.264 frame is a B-frame; disable B-frames in the encoder")
+		return ErrBidirectionalFrame
 	case frame.Keyframe:
 		for _, unitType := range []h264.NALUType{h264.NALUTypeSPS, h264.NALUTypePPS, h264.NALUTypeIDR} {
 			if findUnit(payload, unitType) == nil {
@@ -77,26 +79,39 @@ func isAnnexB(payload []byte) bool {
 
 // hasBidirectionalSlice reads slice_type, which follows first_mb_in_slice (ITU-T H.264, section 7.3.3).
 func hasBidirectionalSlice(accessUnit []byte) bool {
-	unit, bitOffset := findUnit(accessUnit, h264.NALUTypeNonIDR), 8
-	if unit == nil {
-		return false
-	}
-	_, addressErr := bits.ReadGolombUnsigned(unit, &bitOffset)
-	sliceType, typeErr := bits.ReadGolombUnsigned(unit, &bitOffset)
-	return addressErr == nil && typeErr == nil && (sliceType == sliceTypeB || sliceType == sliceTypeOnlyB)
+	reader := bitReader{data: findUnit(accessUnit, h264.NALUTypeNonIDR)}
+	reader.readBits(8)
+	reader.skipCodes(1)
+	return reader.readUnsigned()%sliceTypeCount == sliceTypeB
 }
 
 // findUnit returns the first NAL unit of unitType, or nil. The library's parser
 // is not used, because it refuses a picture with more than 50 slices.
 func findUnit(accessUnit []byte, unitType h264.NALUType) []byte {
 	for unit := range bytes.SplitSeq(accessUnit, []byte(annexBStartCode)) {
-		if hasType(unit, unitType) {
+		if len(unit) > 0 && getUnitType(unit) == unitType {
 			return unit
 		}
 	}
 	return nil
 }
 
-func hasType(unit []byte, unitType h264.NALUType) bool {
-	return len(unit) > 0 && h264.NALUType(unit[0]&unitTypeMask) == unitType
+// splitUnits returns the NAL units of an access unit in Annex B format. None is empty.
+func splitUnits(accessUnit []byte) (units [][]byte) {
+	for unit := range bytes.SplitSeq(accessUnit, []byte(annexBStartCode)) {
+		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
+			units = append(units, unit)
+		}
+	}
+	return units
+}
+
+func getUnitType(unit []byte) h264.NALUType { return h264.NALUType(unit[0] & unitTypeMask) }
+
+func isSlice(unit []byte) bool {
+	return getUnitType(unit) >= h264.NALUTypeNonIDR && getUnitType(unit) <= h264.NALUTypeIDR
+}
+
+func isParameterSet(unit []byte) bool {
+	return getUnitType(unit) == h264.NALUTypeSPS || getUnitType(unit) == h264.NALUTypePPS
 }

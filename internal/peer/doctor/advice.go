@@ -37,7 +37,7 @@ func listAdvice(checks []Check, isReversePathFiltered bool) []string {
 	if isReversePathFiltered && !hasPassed(checks, KindUplink) {
 		return []string{network.ReversePathAdvice}
 	}
-	// An answer over UDP proves only that STUN passes, so a site needs TCP or TLS as well.
+	// A firewall may still limit the rate or the duration of UDP, so a site needs TCP or TLS as well.
 	hasStream := slices.ContainsFunc(checks, func(check Check) bool {
 		return check.Kind == KindRelay && check.Protocol != protocolUDP && check.OK
 	})

@@ -1,5 +1,5 @@
 // Package doctor tests what a site's network allows: name lookups, signaling nodes and relay
-// transports, on each uplink. It sends no hello and allocates no relay, so it affects no session.
+// transports, on each uplink. It sends no hello and needs no token, so it affects no session.
 package doctor
 
 import (

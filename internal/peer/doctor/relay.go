@@ -2,6 +2,8 @@ package doctor
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -26,7 +28,7 @@ const (
 
 var errNotSTUN = errors.New("the answer is not a STUN response")
 
-// checkRelays sends a Binding request to each TURN URL. It needs no credentials.
+// checkRelays sends a Binding request to each TURN URL, and then relays data through it.
 func (c *checker) checkRelays(ctx context.Context) {
 	var servers, udpServers []*stun.URI
 	for _, relay := range c.endpoints.Relays {
@@ -64,50 +66,65 @@ func (c *checker) checkStream(ctx context.Context, server *stun.URI) {
 		// The uplink lacks the address family.
 		return
 	}
-	var roundTrip time.Duration
+	var link relayLink
+	streamContext, closeStream := context.WithCancel(ctx)
+	defer closeStream()
 	if err == nil {
 		err = c.runSteps(ctx, func(ctx context.Context, stepCompleted func()) (err error) {
-			roundTrip, err = c.measureStream(ctx, server, stepCompleted)
+			defer context.AfterFunc(ctx, closeStream)()
+			link, err = c.openStream(streamContext, server, stepCompleted)
 			return err
 		})
 	}
-	c.recordCheck(check, roundTrip, err)
+	if err == nil {
+		var detail string
+		detail, err = c.verifyRelay(ctx, link)
+		check.Detail = cmp.Or(detail, check.Detail)
+	}
+	c.recordCheck(check, link.roundTrip, err)
 }
 
-func (c *checker) measureStream(ctx context.Context, server *stun.URI, stepCompleted func()) (time.Duration, error) {
+// openStream returns a link on which server has answered. It lasts until ctx ends.
+func (c *checker) openStream(ctx context.Context, server *stun.URI, stepCompleted func()) (relayLink, error) {
 	// A call redials with this size if larger packets are dropped.
 	ctx = network.WithTCPPacketSize(ctx, network.SignalingPacketSize)
 	socket, err := c.Access.DialTCP(ctx, c.uplink.Addresses[0], formatAddress(server))
 	if err != nil {
-		return 0, err
+		return relayLink{}, err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	stepCompleted()
 	conn := socket
 	if server.IsSecure() {
-		config := c.TLS.Clone()
-		if config == nil {
-			config = &tls.Config{}
-		}
+		config := network.NewStaticTLSSource(c.TLS).BuildConfig()
 		config.ServerName = server.Host
 		secure := tls.Client(socket, config)
 		if err := secure.HandshakeContext(ctx); err != nil {
-			return 0, err
+			return relayLink{}, err
 		}
 		stepCompleted()
 		conn = secure
 	}
 	request, sentAt := stun.MustBuild(stun.TransactionID, stun.BindingRequest), time.Now()
 	if _, err := conn.Write(request.Raw); err != nil {
-		return 0, err
+		return relayLink{}, err
 	}
-	frame, err := turnwire.ReadFrame(bufio.NewReader(conn))
+	reader := bufio.NewReader(conn)
+	frame, err := turnwire.ReadFrame(reader)
 	if err != nil {
-		return 0, err
+		return relayLink{}, err
 	}
 	var response stun.Message
 	if turnwire.DecodeMessage(frame, &response) != nil || response.Type != stun.BindingSuccess {
-		return 0, errNotSTUN
+		return relayLink{}, errNotSTUN
 	}
-	return time.Since(sentAt), nil
+	messages := make(chan []byte, messageQueueLength)
+	go func() {
+		for frame, err := turnwire.ReadFrame(reader); err == nil; frame, err = turnwire.ReadFrame(reader) {
+			offerMessage(messages, bytes.Clone(frame))
+		}
+	}()
+	// A failed write shows as a missing answer.
+	writeMessage := func(message []byte) { _, _ = conn.Write(turnwire.AppendFrame(nil, message)) }
+	return relayLink{writeMessage: writeMessage, messages: messages, roundTrip: time.Since(sentAt)}, nil
 }

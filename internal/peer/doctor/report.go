@@ -49,7 +49,7 @@ type Check struct {
 
 // Report is the result of Run.
 type Report struct {
-	// OK is true if a signaling node and a relay can be reached, and no check of the registry has failed.
+	// OK is true if a signaling node can be reached, a relay carries data, and no check of the registry has failed.
 	OK     bool     `json:"ok"`
 	Checks []Check  `json:"checks"`
 	Advice []string `json:"advice"`

@@ -42,6 +42,8 @@ type bindingClient struct {
 	socket network.Socket
 	// handlers maps a transaction ID to a func(mapped netip.AddrPort).
 	handlers sync.Map
+	// relayMessages maps the address of a server to the chan []byte of its relayLink.
+	relayMessages sync.Map
 }
 
 func (c *checker) checkUDP(ctx context.Context, servers []*stun.URI) {
@@ -60,7 +62,7 @@ func (c *checker) checkUDP(ctx context.Context, servers []*stun.URI) {
 		}
 	}
 	runConcurrently(c.uplink.Addresses, func(local netip.Addr) {
-		if remotes := remotesByLocal[local]; len(remotes) > 0 {
+		if remotes := removeDuplicates(remotesByLocal[local]); len(remotes) > 0 {
 			(&bindingClient{checker: c}).checkServers(ctx, local, remotes)
 		}
 	})
@@ -77,8 +79,11 @@ func (b *bindingClient) checkServers(ctx context.Context, local netip.Addr, serv
 	var mtuOnce sync.Once
 	runConcurrently(servers, func(server netip.AddrPort) {
 		answer, err := b.requestBinding(ctx, server, 0, b.StepTimeout)
-		b.recordCheck(Check{Kind: KindRelay, Target: server.String(), Protocol: protocolUDP}, answer.roundTrip, err)
-		if err == nil {
+		check, isAnswered := Check{Kind: KindRelay, Target: server.String(), Protocol: protocolUDP}, err == nil
+		if isAnswered {
+			check.Detail, err = b.verifyServer(ctx, answer)
+		}
+		if b.recordCheck(check, answer.roundTrip, err); isAnswered {
 			answers <- answer
 			mtuOnce.Do(func() { b.checkMTU(ctx, answer) })
 		}
@@ -91,6 +96,16 @@ func (b *bindingClient) checkServers(ctx context.Context, local netip.Addr, serv
 		detail := classifyNAT(b.socket.LocalAddr(), mapped)
 		b.recordCheck(Check{Kind: KindNAT, Target: mapped[0].Addr().String(), Detail: detail}, 0, nil)
 	}
+}
+
+// verifyServer calls verifyRelay for the server of answer.
+func (b *bindingClient) verifyServer(ctx context.Context, answer binding) (detail string, err error) {
+	messages := make(chan []byte, messageQueueLength)
+	b.relayMessages.Store(answer.server, messages)
+	link := relayLink{messages: messages, roundTrip: answer.roundTrip}
+	// A failed write shows as a missing answer.
+	link.writeMessage = func(message []byte) { _ = b.socket.WriteTo(message, answer.server) }
+	return b.verifyRelay(ctx, link)
 }
 
 // classifyNAT compares the addresses that different servers saw for the socket at local (RFC 4787).
@@ -166,7 +181,10 @@ func (b *bindingClient) requestBinding(
 	return binding{}, errNoAnswer
 }
 
-func (b *bindingClient) packetReceived(packet []byte, _ netip.AddrPort) {
+func (b *bindingClient) packetReceived(packet []byte, source netip.AddrPort) {
+	if messages, found := b.relayMessages.Load(source); found {
+		offerMessage(messages.(chan []byte), packet)
+	}
 	var response stun.Message
 	var mapped stun.XORMappedAddress
 	if turnwire.DecodeMessage(packet, &response) != nil || mapped.GetFrom(&response) != nil {

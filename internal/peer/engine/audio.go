@@ -15,7 +15,7 @@ func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket, earliestA
 	isMuted := e.intents.GetLocal().Muted || e.localAudio.WasMutedSince(earliestAt)
 	// In a call that has worked, the listener is there while a new instance waits for its rejoin.
 	isInCall := e.isAdmitted() || e.lifecycle == running && e.state.Established
-	if isInCall && !isMuted && !e.intents.GetRemote().GetLeft() {
+	if isInCall && !isMuted && !e.intents.GetRemote().GetLeft() && !isDeparting(e) {
 		e.plane.SendAudio(now, packet)
 	}
 }
@@ -36,12 +36,16 @@ func (e *Engine) HandleAudioOverflow() { e.playout.HandleDroppedPackets(e.now, 1
 // deliverAudio passes on the packets that the other user's choice and the local delay bound allow.
 func (e *Engine) deliverAudio(work dataplane.Output) {
 	// A repaired stream has nothing from a mute, and its backlog can overtake the unmute that preceded it.
-	isMuted := e.intents.GetRemote().GetMuted() && !e.plane.GetRemoteFeatures().Has(wire.FeatureSpeechRepair)
-	if isMuted || e.handover.isUnanswered(wire.Setting_MUTE) || e.lifecycle != running {
+	isMuted := e.intents.GetRemote().GetMuted() &&
+		(!e.plane.GetRemoteFeatures().Has(wire.FeatureSpeechRepair) || e.intents.AwaitsSuccessor())
+	if isMuted || e.lifecycle != running || isDeparting(e) {
 		return
 	}
 	droppedCount := work.SkippedAudioCount
 	for _, packet := range work.Audio {
+		if e.usesSFU && e.driverFeatures.Has(wire.FeatureSpeakers) {
+			packet = packet.DecodeSpeaker()
+		}
 		e.remoteAudio.RecordPacket(e.now)
 		e.playout.HandleTimestamp(packet.CapturedAt)
 		// The bound of an age includes the least delays of both directions.
@@ -70,6 +74,9 @@ func (e *Engine) findAudioFault() wire.Reason {
 
 // findAudioReason returns Status.AudioReason.
 func (e *Engine) findAudioReason() wire.Reason {
+	if isDeparting(e) {
+		return wire.Reason_NO_REASON
+	}
 	return cmp.Or(e.playout.FindFault(e.now), e.findAudioStall())
 }
 

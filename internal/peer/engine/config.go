@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
+	"github.com/galewright/galewright/internal/peer/engine/intent"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
+	"github.com/galewright/galewright/internal/peer/engine/rendezvous"
+	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -15,6 +19,7 @@ const (
 	defaultMaxBitrate = 1_500_000
 	// minFrameRate keeps the gap between frames under the stall timeout.
 	minFrameRate, maxFrameRate = 1, 240
+	maxCameraLatency           = time.Minute
 )
 
 // Config is fixed for the life of an Engine.
@@ -27,9 +32,13 @@ type Config struct {
 	FirstNodeURL string
 	Token        string
 	// State is the last value passed to Output.SaveState by an earlier instance, or nil.
-	State  []byte
-	Video  VideoConfig
-	Tuning Tuning
+	State []byte
+	// MayLackChoices is true if an earlier instance may have failed to store a later State.
+	MayLackChoices bool
+	// UnattendedChoices replaces the mute and pause of an instance that cannot prove the latest choices. It may be nil.
+	UnattendedChoices *intent.MediaChoices
+	Video             VideoConfig
+	Tuning            Tuning
 	// MaxAudioDelay bounds the delay that repair and outages add to the other peer's speech; 0 for the default.
 	MaxAudioDelay time.Duration
 	// GetPossibleSleep returns clock.GetPossibleSleep of the driver's clock. It is nil if that clock never stops.
@@ -39,9 +48,15 @@ type Config struct {
 	// FetchNodeURLs, if set, is called repeatedly while no node answers. It follows
 	// the rules of Output, and is answered by Engine.AddNodeURLs.
 	FetchNodeURLs func()
+	// TracksChanged, if set, gets ListTracks after each change, once there has been a track beside the camera. It follows the rules of Output.
+	TracksChanged func([]track.Status)
+	// LegsChanged, if set, takes each version of the secondary legs. It follows the rules of Output.
+	LegsChanged func(*wire.CallLegs)
+	// Rendezvous, with Instance.RendezvousSecret, lets the call heal without a signaling node. It may be nil.
+	Rendezvous rendezvous.Output
 }
 
-// VideoConfig describes the field peer's video. Zero values select the defaults.
+// VideoConfig describes the field peer's camera, or another track. Zero values select the defaults.
 type VideoConfig struct {
 	// Disabled makes a session for files only.
 	Disabled bool
@@ -56,6 +71,9 @@ type VideoConfig struct {
 	StillContent bool
 	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
 	PreferSharpness bool
+	// CameraLatency is how much older than its capture time a picture can be. Pictures are withheld for that long
+	// after a pause. The default is video.DefaultCameraLatency, or video.DefaultForwardedLatency for ForwardFrame.
+	CameraLatency time.Duration
 	// allowsThumbnail is true if MinBitrate has its default.
 	allowsThumbnail bool
 }
@@ -70,6 +88,8 @@ type Tuning struct {
 	// The remaining switches gain nothing in production. They exist to measure
 	// each mechanism alone.
 
+	// DisableSecondaryLegs keeps a device of a group call on one leg, as in release cea17701. Its SFU's failure then needs a rejoin.
+	DisableSecondaryLegs bool
 	// DisableRelayMigration withholds ICE credentials from relays.
 	DisableRelayMigration bool
 	// DisableSocketReplacement waits 15 s for a silent signaling socket.
@@ -82,11 +102,6 @@ func (c *Config) applyDefaults() error {
 	if c.GetPossibleSleep == nil {
 		c.GetPossibleSleep = func() time.Duration { return 0 }
 	}
-	video := &c.Video
-	video.FrameRate = cmp.Or(video.FrameRate, defaultFrameRate)
-	video.MaxBitrate = cmp.Or(video.MaxBitrate, max(defaultMaxBitrate, video.MinBitrate))
-	video.allowsThumbnail = video.MinBitrate == 0
-	video.MinBitrate = cmp.Or(video.MinBitrate, min(defaultMinBitrate, video.MaxBitrate))
 	c.MaxAudioDelay = cmp.Or(c.MaxAudioDelay, wire.DefaultAudioDelay)
 	switch {
 	case c.MaxAudioDelay < wire.MinAudioDelay || c.MaxAudioDelay > wire.MaxAudioDelay:
@@ -94,11 +109,32 @@ func (c *Config) applyDefaults() error {
 			ErrInvalidConfig, c.MaxAudioDelay, wire.MinAudioDelay, wire.MaxAudioDelay)
 	case len(c.NodeURLs) == 0:
 		return fmt.Errorf("%w: no signaling URL", ErrInvalidConfig)
-	case video.FrameRate < minFrameRate || video.FrameRate > maxFrameRate:
+	}
+	return c.Video.applyDefaults()
+}
+
+func (c *VideoConfig) applyDefaults() error {
+	c.FrameRate = cmp.Or(c.FrameRate, defaultFrameRate)
+	c.MaxBitrate = cmp.Or(c.MaxBitrate, max(defaultMaxBitrate, c.MinBitrate))
+	c.allowsThumbnail = c.MinBitrate == 0
+	c.MinBitrate = cmp.Or(c.MinBitrate, min(defaultMinBitrate, c.MaxBitrate))
+	switch {
+	case c.FrameRate < minFrameRate || c.FrameRate > maxFrameRate:
 		return fmt.Errorf("%w: frame rate %d, expected %d to %d",
-			ErrInvalidConfig, video.FrameRate, minFrameRate, maxFrameRate)
-	case video.MinBitrate <= 0 || video.MinBitrate > video.MaxBitrate:
-		return fmt.Errorf("%w: video bitrate range %d to %d", ErrInvalidConfig, video.MinBitrate, video.MaxBitrate)
+			ErrInvalidConfig, c.FrameRate, minFrameRate, maxFrameRate)
+	case c.CameraLatency < 0 || c.CameraLatency > maxCameraLatency:
+		return fmt.Errorf("%w: camera latency %v, expected 0 to %v", ErrInvalidConfig, c.CameraLatency, maxCameraLatency)
+	case c.MinBitrate <= 0 || c.MinBitrate > c.MaxBitrate:
+		return fmt.Errorf("%w: video bitrate range %d to %d", ErrInvalidConfig, c.MinBitrate, c.MaxBitrate)
 	}
 	return nil
+}
+
+func (c *VideoConfig) buildTrackConfig() track.Config {
+	return track.Config{
+		TrackLimits: dataplane.TrackLimits{
+			MinBitrate: c.MinBitrate, MaxBitrate: c.MaxBitrate, AllowThumbnail: c.allowsThumbnail, PreferSharpness: c.PreferSharpness,
+		},
+		FrameRate: c.FrameRate, Codec: c.Codec, StillContent: c.StillContent, CameraLatency: c.CameraLatency,
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/transport"
@@ -42,12 +43,12 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	}
 	if isNewest && e.paths.IsOpen(path) {
 		e.plane.SetRemoteFeatures(wire.Features(message.Features))
+		e.usesSFU = e.usesSFU || wire.Features(message.Features).Has(wire.FeatureSFU)
 		// The time of a picture is no evidence, and holds under any epoch.
-		e.handlePictureAge(message.Heartbeat)
-		if choices := message.Heartbeat.GetDeviceChoices(); choices.GetRole() == e.config.Role {
-			e.handleDeviceChoices(choices)
+		e.freezes.HandleHeartbeat(describeCall(e), message.Heartbeat)
+		if stops := message.Heartbeat.GetDeviceChoices(); stops.GetRole() == e.config.Role {
+			e.handleDeviceStops(stops)
 		}
-		e.handleUncommittedChoices(message.Heartbeat.GetUncommittedChoices())
 	}
 	if !isNewest || message.Heartbeat == nil {
 		return
@@ -55,7 +56,6 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	isCurrent := e.acceptEpoch(epoch)
 	if isCurrent || e.isAnnouncingLeave() && epoch == e.authority.GetEpoch() {
 		e.handleAnnouncement(message.Heartbeat)
-		e.handover.discardCommitted(&message)
 	}
 	if !isCurrent {
 		return
@@ -63,7 +63,6 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	if isAnswer {
 		// Probes of idle routes carry heartbeats too, so the best route names the path.
 		e.monitor.RecordHeartbeatAnswer(e.now, cmp.Or(e.delivery.Route.Path, path))
-		e.confirmHandover()
 	}
 	e.plane.HandleSpeechFloor(message.Heartbeat.SpeechFloor)
 	e.speakers.isRemoteStalled = message.Heartbeat.SpeakerStalled
@@ -72,8 +71,9 @@ func (e *Engine) handleControl(path wire.PathID, epoch wire.Epoch, encoded []byt
 	} else {
 		e.remoteAudio = health.AudioMonitor{}
 	}
-	evidence, isFresh := e.remoteVideo.HandleHeartbeat(e.now, message.Heartbeat)
-	if isFresh && e.config.Role == wire.Role_FIELD {
+	e.use.remote = message.Heartbeat.LegUse
+	e.leg.handleHeartbeat(isAnswer)
+	if evidence, isFresh := e.tracks.HandleHeartbeat(e.now, message.Heartbeat); isFresh {
 		e.monitor.RecordFreshFrame(evidence)
 	}
 }
@@ -92,34 +92,20 @@ func (e *Engine) handleAnnouncement(heartbeat *wire.Heartbeat) {
 // buildControl implements dataplane.Config.BuildControl.
 func (e *Engine) buildControl(now time.Duration) []byte {
 	heartbeat := wire.Heartbeat{
-		VideoFault: e.findLocalVideoFault(), HasAudio: e.localAudio.HasSource(), SpeakerStalled: e.isLocalSpeakerStalled(),
+		HasAudio: e.localAudio.HasSource(), SpeakerStalled: e.isLocalSpeakerStalled(),
 		SpeechFloor: e.plane.GetSpeechFloor(now),
 	}
-	if e.config.Role == wire.Role_FIELD {
-		heartbeat.FrameIntervalMs = uint32(e.source.GetFrameInterval().Milliseconds())
+	if e.tracks.FillCamera(now, &heartbeat); e.config.Role.SendsVideo() {
 		heartbeat.Uplink = wire.TruncateText(e.delivery.Uplink, wire.MaxUplinkNameSize)
-	} else {
-		e.sink.FillHeartbeat(now, &heartbeat)
 	}
-	e.fillPictureAge(now, &heartbeat)
+	e.leg.fillHeartbeat(&heartbeat)
+	e.fillLegUse(&heartbeat)
+	e.freezes.FillHeartbeat(now, &heartbeat)
 	message := wire.Control{Heartbeat: &heartbeat, Features: uint32(wire.SupportedFeatures | e.driverFeatures)}
 	e.authority.FillControl(&message)
 	message.Probe = e.control.BuildProbe(now)
-	if heartbeat.UncommittedChoices = e.buildHandover(now); heartbeat.UncommittedChoices != nil && message.SizeVT() > wire.MaxControlSize {
-		// The new instance sends speech from its first control on, and has its grant from the registry.
-		message.Grant = nil
-	}
-	if heartbeat.DeviceChoices = e.buildForwardedChoices(now); message.SizeVT() > wire.MaxControlSize {
-		heartbeat.DeviceChoices = nil
-	}
-	// These precede the intent, which can travel in parts.
-	if heartbeat.UncommittedChoices == nil && e.plane.GetRemoteFeatures().Has(wire.FeatureIntentReceipts) {
-		heartbeat.UncommittedChoices = e.buildUncommittedChoices(now)
-	}
-	if message.SizeVT() > wire.MaxControlSize {
-		heartbeat.UncommittedChoices = nil
-	}
-	e.intents.FillHeartbeat(&heartbeat, wire.MaxControlSize-message.SizeVT(), e.plane.GetRemoteFeatures())
+	e.intents.FillHeartbeat(now, &heartbeat, control.NewBudget(&message), e.plane.GetRemoteFeatures())
+	e.tracks.FillReport(now, &message)
 	return e.control.EncodeControl(&message)
 }
 

@@ -10,12 +10,12 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/authority"
 	"github.com/galewright/galewright/internal/peer/engine/channel"
+	"github.com/galewright/galewright/internal/peer/engine/clusterclock"
 	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/peer/engine/freezes"
@@ -24,9 +24,10 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/peer/engine/paths"
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
+	"github.com/galewright/galewright/internal/peer/engine/rendezvous"
 	"github.com/galewright/galewright/internal/peer/engine/status"
+	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
-	"github.com/galewright/galewright/internal/peer/engine/video"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -46,24 +47,27 @@ var (
 type Engine struct {
 	config Config
 	output Output
-	// now is the time of the call in progress, and startedAt that of New.
-	now, startedAt time.Duration
+	// now is the time of the call in progress.
+	now time.Duration
 
-	channel     *channel.Channel
-	authority   *authority.Authority
-	intents     *intent.Tracker
-	state       persistentState
-	outcomes    outcomeState
-	inherited   inheritedState
-	otherDevice otherDeviceState
-	handover    handoverState
-	control     control.Exchange
-	publisher   status.Publisher
+	channel   *channel.Channel
+	authority *authority.Authority
+	intents   *intent.Tracker
+	state     persistentState
+	outcomes  outcomeState
+	inherited inheritedState
+	control   control.Exchange
+	publisher status.Publisher
 	// remoteInstance is the newest that the other peer has registered, or nil.
 	remoteInstance *wire.Instance
 	driverFeatures wire.Features
-	// peerClosedAt is when a node said that the other peer has closed, or 0.
-	peerClosedAt time.Duration
+	peerClosure    peerClosure
+	// leg is nil unless this peer is an SFU.
+	leg *Leg
+	use legUse
+	// usesSFU is true once any instance of the other peer has announced that it is one.
+	usesSFU   bool
+	departure departure
 
 	plane *dataplane.Plane
 	// delivery is the plane's summary as of the newest Advance.
@@ -74,25 +78,21 @@ type Engine struct {
 	planner  *paths.Planner
 	backoff  *paths.Backoff
 	failures paths.Failures
+	tickets  *rendezvous.Client
 	// freeCreationCount counts the working paths that the server has retired, whose replacements the backoff ignores.
 	freeCreationCount int
 	// meteredSince is when files began to wait for an uplink that is not metered, or 0.
 	meteredSince time.Duration
 
-	source                  *video.Source
-	sink                    video.Sink
-	forwarder               dataplane.Forwarder
-	remoteVideo             video.Remote
+	tracks                  *track.Set
 	localAudio, remoteAudio health.AudioMonitor
 	speakers                speakerState
 	playout                 health.PlayoutMonitor
 	monitor                 health.Monitor
 	recovery                *recovery.Machine
-	// freezes holds, at the field peer, only what it relays for the expert.
-	freezes freezes.Meter
-	// expertPicture and hasLeftWithoutFreeze are used by the field peer only.
-	expertPicture        pictureWitness
-	hasLeftWithoutFreeze bool
+	// freezes is pictureMeter at the expert. At the field peer, pictureMeter is nil.
+	freezes      freezes.Observer
+	pictureMeter *freezes.Meter
 	// policyInput keeps its memory between calls of the policy.
 	policyInput ladder.Input
 	queueFilter ladder.QueueFilter
@@ -133,10 +133,11 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.MayLackChoices = config.MayLackChoices || config.Instance.IsStoreUnknown
 	inherited := newInheritedState(state)
 	random := rand.New(rand.NewPCG(config.Instance.Id, config.Instance.StartCount))
 	engine := &Engine{
-		config: config, output: output, now: now, startedAt: now,
+		config: config, output: output, now: now,
 		state: newPersistentState(state), outcomes: newOutcomeState(config, state),
 		channel: channel.New(output, random, config.NodeURLs, &wire.Hello{
 			ProtocolVersion: wire.ProtocolVersion, Token: config.Token,
@@ -144,21 +145,28 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 			UnfinishedTransfers: transfer.ListUnfinished(state), StoredVersion: state.SessionVersion,
 			StoredCreatedAtMs: state.SessionCreatedAtMs, MeasuresRegions: true, AcceptsPages: true, DatesStart: true,
 		}),
-		control:     control.NewExchange(config.GetPossibleSleep),
-		authority:   authority.New(config.Role),
-		intents:     intent.NewTracker(state, config.Video.Disabled),
-		paths:       paths.NewSet(output),
-		planner:     paths.NewPlanner(!config.Tuning.DisableStandby),
-		backoff:     paths.NewBackoff(random),
-		source:      video.NewSource(config.Video.FrameRate),
-		remoteVideo: video.NewRemote(config.Video.FrameRate),
-		recovery:    recovery.NewMachine(now, config.Role, state.Established && !inherited.defersLeave),
-		inherited:   inherited,
+		control:   control.NewExchange(config.GetPossibleSleep),
+		authority: authority.New(config.Role),
+		intents: intent.NewTracker(state, intent.Config{
+			Role: config.Role, Instance: config.Instance, VideoDisabled: config.Video.Disabled,
+			Unattended: config.UnattendedChoices, MayLackChoices: config.MayLackChoices,
+		}),
+		paths:     paths.NewSet(output),
+		planner:   paths.NewPlanner(!config.Tuning.DisableStandby),
+		backoff:   paths.NewBackoff(random),
+		recovery:  recovery.NewMachine(now, config.Role, state.Established && !inherited.defersLeave),
+		inherited: inherited,
 	}
-	engine.freezes = freezes.NewMeter(now, config.ClockOriginMs, config.Instance.StartCount, state)
-	engine.freezes.TrackSleep(config.GetPossibleSleep)
+	clusterClock := clusterclock.New(now, config.ClockOriginMs, state, config.GetPossibleSleep)
+	if config.Role.ReceivesVideo() {
+		engine.pictureMeter = freezes.NewMeter(now, clusterClock, config.Instance.StartCount, state)
+		engine.freezes = engine.pictureMeter
+	} else {
+		engine.freezes = freezes.NewWitness(clusterClock, config.Instance.StartCount, state)
+	}
 	engine.channel.FillReport, engine.channel.GetEvidenceAge = engine.fillReport, engine.getEvidenceAge
 	engine.signals = paths.NewExchange(engine.paths)
+	engine.tickets = newTicketClient(engine, random)
 	engine.channel.Start = channel.NewStartTime(now, config.ClockOriginMs, config.GetPossibleSleep)
 	engine.plane = dataplane.New(dataplane.Config{
 		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,
@@ -170,17 +178,19 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 	if config.Tuning.Policy == nil {
 		engine.config.Tuning.Policy = ladder.New()
 	}
-	engine.source.SetStillContent(config.Video.StillContent)
+	engine.tracks = track.NewSet(trackSession{engine}, engine.plane, config.Role, config.Video.buildTrackConfig())
 	engine.channel.FetchNodeURLs = config.FetchNodeURLs
 	engine.channel.AddNodeURLs(state.NodeUrls)
 	engine.channel.SetFirstNode(config.FirstNodeURL)
 	engine.channel.KeepSilentSocket = config.Tuning.DisableSocketReplacement
-	engine.initializeChoiceTimes()
+	engine.state.changed = config.MayLackChoices
 	engine.applyIntents()
-	for _, outgoing := range state.OutgoingFiles {
-		if err := engine.startOutgoing(outgoing, engine.plane.GetTransfers().ResumeFile); err != nil {
-			return nil, fmt.Errorf("%w: transfer %d: %w", ErrInvalidState, outgoing.Id, err)
-		}
+	if config.Instance.IsStoreUnknown {
+		engine.plane.GetTransfers().MarkStoreUnknown()
+	}
+	engine.plane.GetTransfers().RemoveProvisionalFiles(state)
+	if err := engine.resumeOutgoingFiles(); err != nil {
+		return nil, err
 	}
 	return engine, nil
 }
@@ -200,17 +210,18 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	deadline := now + maxAdvanceInterval
 	e.applyOverdueLeave()
 	e.adoptDueGrant()
-	e.trackLeave()
+	e.freezes.Advance(describeCall(e))
 	e.advanceDataPlane()
 	switch {
 	case e.isAdmitted():
-		deadline = min(deadline, e.advanceRecovery(), e.control.GetDeadline(), e.getDataPlaneDeadline())
+		deadline = min(deadline, e.advanceRecovery(), advanceTickets(e), e.control.GetDeadline(), e.getDataPlaneDeadline(), e.tracks.GetDeadline(now))
 	case e.lifecycle == running && !e.inherited.defersLeave:
 		e.requestJoin()
 	default:
 		deadline = min(deadline, e.advanceLeave())
 	}
-	e.submitFreezes()
+	e.departure.advance(e)
+	e.submitObservations()
 	e.submitIntent()
 	e.publishChanges()
 	if degradedAt := e.recovery.GetDegradedTime(); degradedAt > now {

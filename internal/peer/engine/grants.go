@@ -6,7 +6,6 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
-	"github.com/galewright/galewright/internal/peer/engine/video"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -25,7 +24,7 @@ func (e *Engine) acceptEpoch(epoch wire.Epoch) bool {
 func (e *Engine) getAdoptionTime(grant *wire.Grant) time.Duration {
 	exchangeTime := e.getRoundTrip() + control.HeartbeatInterval
 	switch {
-	case e.config.Role != wire.Role_EXPERT:
+	case !e.config.Role.ReceivesVideo():
 		return e.now
 	case grant.GetStep() == wire.Step_WAIT && e.plane.UsesBlindSending():
 		// The first fresh keyframe may wait behind blind ones that the link has held.
@@ -83,7 +82,7 @@ func (e *Engine) adoptDueGrant() {
 // forgetRemoteInstance resets everything that belongs to one instance of the other peer.
 func (e *Engine) forgetRemoteInstance() {
 	e.control = control.NewExchange(e.config.GetPossibleSleep)
-	e.remoteVideo = video.NewRemote(e.config.Video.FrameRate)
+	e.tracks.HandlePeerRestart(e.now)
 	e.remoteAudio = health.AudioMonitor{}
 	e.backoff.Reset()
 	e.plane.HandlePeerRestart(e.now)
@@ -92,14 +91,14 @@ func (e *Engine) forgetRemoteInstance() {
 // enterEpoch resets everything that counts only under one epoch.
 func (e *Engine) enterEpoch(grant *wire.Grant) {
 	e.monitor.DiscardEvidencePaths()
-	e.sink.DiscardEvidence()
+	e.tracks.DiscardEvidence()
 	e.plane.SetEpoch(e.now, wire.Epoch(grant.Epoch))
 	if grant.Step != wire.Step_REJOIN {
 		return
 	}
 	e.plane.Rejoin(e.now)
 	e.intents.RequireAnnouncement()
-	if e.config.Role == wire.Role_EXPERT {
+	if e.config.Role.ReceivesVideo() {
 		e.output.ResetDecoder()
 	}
 }

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/video"
+	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -45,6 +47,18 @@ func TestKeyframeThatOvertakesResumeLeavesNoFrameWithoutItsReference(t *testing.
 	require.Equal(t, []uint32{0, 3}, d.decodedNumbers)
 }
 
+func TestTracksOfTwoDevicesWithoutAStoreHaveDifferentIDs(t *testing.T) {
+	var trackIDs [2]wire.TrackID
+	for index := range trackIDs {
+		instance := &wire.Instance{Id: uint64(index + 1), IsStoreUnknown: true}
+		publisher, err := engine.New(time.Hour, engine.Config{Role: wire.Role_EXPERT, Instance: instance, NodeURLs: []string{"wss://node"}}, &driver{})
+		require.NoError(t, err)
+		trackIDs[index], err = publisher.PublishTrack(time.Hour, track.Description{Label: "Screen"}, engine.VideoConfig{})
+		require.NoError(t, err)
+	}
+	require.NotEqual(t, trackIDs[0], trackIDs[1])
+}
+
 func (*driver) CheckRoute(wire.PathID, transport.RouteID) {}
 func (*driver) RequestStreams(wire.PathID, string)        {}
 
@@ -52,6 +66,10 @@ func FuzzControl(f *testing.F) {
 	for _, control := range []*wire.Control{
 		{Probe: &wire.Probe{SentAtUs: 1 << 63, EchoUs: 1}, Heartbeat: &wire.Heartbeat{PictureAgeMs: new(uint32(1 << 31))}},
 		{Probe: &wire.Probe{SentAtUs: 1}, Heartbeat: &wire.Heartbeat{Intent: &wire.Intent{Generation: 1, Left: true}}},
+		{Probe: &wire.Probe{SentAtUs: 1}, Heartbeat: &wire.Heartbeat{Tracks: &wire.TrackReport{
+			Published: []*wire.TrackState{{Index: 4}, {Index: 260}}, Received: []*wire.TrackState{{}}, MainIndex: 9, PriorityMask: 1<<32 - 1,
+			Description: &wire.TrackDescription{Index: 4, Id: 1, Label: "a\nb"},
+		}}},
 		{Grant: &wire.Grant{Epoch: 2, Step: wire.Step_WAIT, Outcome: wire.Outcome_OPEN, FieldGeneration: 1, ExpertGeneration: 1}},
 	} {
 		encoded, _ := control.MarshalVT()

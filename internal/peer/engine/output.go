@@ -3,6 +3,8 @@ package engine
 import (
 	"github.com/galewright/galewright/internal/peer/engine/channel"
 	"github.com/galewright/galewright/internal/peer/engine/paths"
+	"github.com/galewright/galewright/internal/peer/engine/rendezvous"
+	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/wire"
@@ -15,6 +17,14 @@ type Output interface {
 	PathOutput
 	StorageOutput
 	ApplicationOutput
+}
+
+// SecondaryOutput receives the commands of a secondary leg. See [DeviceLeg.StartSecondary].
+type SecondaryOutput interface {
+	Output
+	rendezvous.Output
+	// TracksChanged is that of Config.
+	TracksChanged(statuses []track.Status)
 }
 
 // PathOutput drives a transport. See [transport.Path].

@@ -23,6 +23,7 @@ func (e *Engine) SetLocalDescription(path wire.PathID, description transport.Loc
 		description.ICEUfrag, description.ICEPassword = "", ""
 	}
 	e.signals.SetLocalDescription(path, description)
+	e.tickets.SetLocalDescription(path, description)
 	if e.plane.GetAnsweredAt(path) != 0 {
 		e.channel.HandleAddressChange(e.now)
 	}
@@ -81,6 +82,7 @@ const maxFreeCreationCount = 2
 
 // synchronizePaths makes the open paths those of the grant in force.
 func (e *Engine) synchronizePaths() {
+	updateTicketInstances(e)
 	var grant *wire.Grant
 	if e.usesPaths() {
 		grant = e.authority.GetGrant()
@@ -116,7 +118,7 @@ func (e *Engine) isReceiving() bool {
 
 func (e *Engine) requestStreams(uplink string) {
 	for _, path := range e.paths.ListGranted() {
-		if path.Kind == wire.PathKind_RELAY && !path.Retired {
+		if path.Kind == wire.PathKind_RELAY && !path.Retired || wire.PathID(path.Id).IsFromTicket() {
 			e.output.RequestStreams(wire.PathID(path.Id), uplink)
 		}
 	}

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
-	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
 	"github.com/galewright/galewright/internal/peer/engine/paths"
-	"github.com/galewright/galewright/internal/peer/engine/probe"
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
@@ -30,8 +28,8 @@ func (e *Engine) advanceRecovery() time.Duration {
 	e.confirmGrant()
 	observed := e.observeHealth()
 	e.recovery.Observe(observed)
-	if e.config.Role == wire.Role_EXPERT {
-		e.freezes.Observe(observed, e.describeRoute(observed.EvidencePath), e.getReachability())
+	if e.pictureMeter != nil {
+		e.pictureMeter.Observe(observed, describeRoute(e, observed.EvidencePath), getReachability(e))
 	}
 	if observed.EvidencePath != 0 || observed.Stall == wire.Reason_VIDEO_LATE {
 		e.state.markEstablished()
@@ -52,7 +50,7 @@ func (e *Engine) advanceRecovery() time.Duration {
 		}
 		e.maintainPaths(observed, open, decision)
 	}
-	if e.recovery.NeedsAttempt() && e.canFieldPeerReceiveGrant() {
+	if e.recovery.NeedsAttempt() && (decision.Step == wire.Step_WAIT || e.recovery.CanOpenWait(e.describeContact())) {
 		wait := ladder.Decision{Step: wire.Step_WAIT, Evidence: wire.Evidence_STALL_DETECTED}
 		e.beginAttempt(wait, e.recovery.GetCause())
 	} else if path := e.recovery.GetRecoveredPath(); path != 0 {
@@ -71,39 +69,31 @@ func (e *Engine) completeAttempt(path wire.PathID) {
 		e.submit(slotComplete, &wire.Request{Operation: &wire.Request_CompleteAttempt{
 			CompleteAttempt: &wire.CompleteAttempt{Path: uint32(path)},
 		}})
-	case e.config.Role == wire.Role_EXPERT:
+	case e.config.Role.ControlsRecovery():
 		decision := ladder.Decision{Step: wire.Step_PATH_RESTART, UsePath: path, Evidence: wire.Evidence_SPARE_PATH_VERIFIED}
 		e.beginAttempt(decision, grant.Reason)
 	}
 }
 
-// canFieldPeerReceiveGrant reports whether a wait may begin. A new epoch that the field
-// peer cannot learn would fence off the frames that it still sends, and so prolong the freeze.
-func (e *Engine) canFieldPeerReceiveGrant() bool {
-	switch {
-	case !e.intents.IsVideoEnabled():
-		return true
-	case e.config.Role == wire.Role_FIELD:
-		sentAt := max(e.delivery.ReceivedAt, e.channel.GetHeardAt()) - e.delivery.ReturnQueueDelay
-		return sentAt+control.HeartbeatInterval >= e.recovery.GetStallTime()
-	default:
-		// Signaling may return first. The routes then get one round trip to follow.
-		signaling := e.signals.GetActivity()
-		isAnswering := probe.IsRecent(e.now, e.delivery.AnsweredAt) &&
-			e.delivery.AnsweredAt+control.HeartbeatInterval >= e.recovery.GetStallTime()
-		return !e.plane.UsesBlindSending() || isAnswering ||
-			probe.IsRecent(e.now, signaling.LastAt) && e.now-signaling.FirstAt > e.getRoundTrip()
+func (e *Engine) describeContact() recovery.Contact {
+	return recovery.Contact{
+		HeardAt:    max(e.delivery.ReceivedAt, e.channel.GetHeardAt()) - e.delivery.ReturnQueueDelay,
+		ReceivedAt: e.delivery.ReceivedAt, Signaling: e.signals.GetActivity(),
+		AnsweredAt: e.delivery.AnsweredAt, ReachedAt: e.delivery.ReachedAt,
+		IsFading: e.delivery.IsFading, UsesBlindSending: e.plane.UsesBlindSending(), HasPictures: e.tracks.HasPictures(e.now),
 	}
 }
 
 func (e *Engine) observeHealth() recovery.Observation {
 	file := e.getFileHealth()
 	e.monitor.SetRoundTrip(e.getRoundTrip())
-	e.monitor.SetExpected(e.now, e.intents.IsVideoEnabled(), file.Expected)
+	expectsVideo := e.intents.IsVideoEnabled() && !e.use.isIdle()
+	e.monitor.SetIdle(e.use.isIdle())
+	e.monitor.SetExpected(e.now, expectsVideo, file.Expected)
 	e.monitor.RecordFileProgress(max(file.ExpectedSince, file.ProgressAt), file.ProgressPath)
 	observed := recovery.Observation{
 		Now: e.now, RoundTrip: e.getRoundTrip(), Grant: e.authority.GetNewest(),
-		Verdict: e.monitor.GetVerdict(e.now), VideoFault: e.findVideoFault(), IsVideoOff: !e.intents.IsVideoEnabled(),
+		Verdict: e.monitor.GetVerdict(e.now), VideoFault: e.findVideoFault(), IsVideoOff: !expectsVideo, IsIdle: e.use.isIdle(),
 	}
 	if observed.Stall == wire.Reason_VIDEO_STALLED {
 		observed.Stall = cmp.Or(observed.VideoFault, observed.Stall)
@@ -113,6 +103,10 @@ func (e *Engine) observeHealth() recovery.Observation {
 	}
 	if e.intents.GetLocal().Muted {
 		e.localAudio.ResetTimeout(e.now)
+	}
+	if observed.IsIdle {
+		e.localAudio.Postpone(e.now)
+		e.remoteAudio.Postpone(e.now)
 	}
 	// While nothing arrives, the stall already says that no audio does.
 	if e.intents.GetRemote().GetMuted() || observed.Stall != wire.Reason_NO_REASON && !e.isReceiving() {
@@ -144,7 +138,8 @@ func (e *Engine) chooseStep(observed recovery.Observation, open []paths.Path) la
 	e.policyInput = ladder.Input{
 		Now: e.now, Role: e.config.Role, Grant: e.authority.GetGrant(), Stall: observed.Stall, Paths: open,
 		RoundTrip: observed.RoundTrip, QueueDelay: e.getQueueDelay(), ReceivedAt: e.delivery.ReceivedAt,
-		NodeHeardAt: e.channel.GetHeardAt(), Signaling: e.signals.GetActivity(),
+		NodeHeardAt: e.channel.GetHeardAt(), Signaling: e.signals.GetActivity(), HasPictures: e.tracks.HasPictures(e.now),
+		NodeAllowance: e.channel.GetNodeAllowance(),
 	}
 	return e.config.Tuning.Policy.ChooseStep(&e.policyInput)
 }
@@ -152,17 +147,17 @@ func (e *Engine) chooseStep(observed recovery.Observation, open []paths.Path) la
 func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path, decision ladder.Decision) {
 	grant := observed.Grant
 	var plan paths.Plan
-	if e.config.Role == wire.Role_EXPERT {
+	if e.config.Role.ControlsRecovery() {
 		evidencePath := observed.EvidencePath
 		if observed.Stall != wire.Reason_NO_REASON && !ladder.IsRecoverable(observed.Stall) {
 			// The paths of a late picture or a dead camera work, and need the usual upkeep.
 			evidencePath = e.delivery.Route.Path
 		}
-		e.planner.IsLinkNarrow = e.delivery.IsNarrow
+		e.planner.IsLinkNarrow, e.planner.IsLinkFading, e.planner.Uplink = e.delivery.IsNarrow, e.delivery.IsFading, e.delivery.Uplink
 		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, evidencePath)
 		// A further step would cancel the one that waits for a relay with capacity, whereas a spare path changes no epoch.
 		isStepRefused := decision.Step > wire.Step_WAIT && e.channel.LacksRelay(slotAdmittedBegin)
-		if (e.trackMeteredWait(open) || isStepRefused) && e.canCreatePath(wire.PathKind_DIRECT) {
+		if (e.trackMeteredWait(open) || isStepRefused || plan.RenewDirect) && e.canCreatePath(wire.PathKind_DIRECT) {
 			replaceDirectSpare(&plan, open, evidencePath)
 		}
 	}
@@ -176,7 +171,7 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path,
 		e.addPath(slotAddDirect, wire.PathKind_DIRECT)
 	case plan.AddRelay && e.canCreatePath(wire.PathKind_RELAY):
 		e.addPath(slotAddRelay, wire.PathKind_RELAY)
-	case plan.Promote != 0 && grant.Outcome != wire.Outcome_OPEN && !e.recovery.NeedsAttempt():
+	case plan.Promote != 0 && grant.Outcome != wire.Outcome_OPEN && !e.recovery.NeedsAttempt() && !e.delivery.IsInterrupted:
 		e.beginAttempt(ladder.Decision{
 			Step: ladder.GetStep(grant.FindPath(plan.Promote).Kind), UsePath: plan.Promote,
 			Evidence: wire.Evidence_SPARE_PATH_VERIFIED,

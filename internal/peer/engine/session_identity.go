@@ -12,7 +12,6 @@ type inheritedState struct {
 	isUnchecked, wasRegistered, hasCommittedLeave bool
 	// defersLeave is true while a stored leave only keeps the instance from joining.
 	defersLeave bool
-	actions     []*wire.Action
 	// offerIDs lists the outgoing transfers that the application has not offered to this instance.
 	offerIDs []uint64
 }
@@ -20,7 +19,7 @@ type inheritedState struct {
 func newInheritedState(state *wire.PeerState) inheritedState {
 	inherited := inheritedState{
 		isUnchecked: true, wasRegistered: state.SessionKnown,
-		hasCommittedLeave: state.CommittedIntent.GetLeft(), actions: slices.Clone(state.PendingActions),
+		hasCommittedLeave: state.CommittedIntent.GetLeft(),
 	}
 	inherited.defersLeave = inherited.hasCommittedLeave ||
 		slices.ContainsFunc(state.PendingActions, func(action *wire.Action) bool { return action.Setting == wire.Setting_LEAVE })
@@ -64,22 +63,11 @@ func (e *Engine) checkSessionIdentity(update *wire.Update) bool {
 		e.state.markChanged()
 	}
 	if e.inherited = (inheritedState{}); isRecreated {
-		earlier := e.intents.GetLocal()
-		e.discardEarlierSession(inherited)
 		// The registry remembers a session that it has deleted. Any other may have been lost in a restore while it ran.
-		if update.CreatedAtMs != 0 && update.MinTokenIssuedAt == 0 && !earlier.Left {
-			e.keepMuteAndPause(earlier)
-		}
+		e.intents.DiscardEarlierSession(update.CreatedAtMs != 0 && update.MinTokenIssuedAt == 0)
+		e.discardEarlierSession(inherited)
 	}
 	return e.lifecycle < stopped
-}
-
-func (e *Engine) keepMuteAndPause(earlier *wire.Intent) {
-	for _, setting := range [...]wire.Setting{wire.Setting_MUTE, wire.Setting_PAUSE_VIDEO} {
-		if hasSetting(earlier, setting) {
-			e.intents.Apply(&wire.Action{Setting: setting, Value: true})
-		}
-	}
 }
 
 // isRecreatedSession reports whether update and the persisted state belong to different sessions.
@@ -96,15 +84,17 @@ func (e *Engine) isRecreatedSession(update *wire.Update) bool {
 		(e.inherited.hasCommittedLeave || e.inherited.wasRegistered && isFirstOfRole)
 }
 
-func (e *Engine) discardEarlierSession(inherited inheritedState) {
-	for _, failure := range e.plane.GetTransfers().EndEarlierSession(e.state.PeerState, inherited.offerIDs) {
+func (e *Engine) endEarlierTransfers(offerIDs []uint64) {
+	for _, failure := range e.plane.GetTransfers().EndEarlierSession(e.state.PeerState, offerIDs) {
 		e.output.TransferProgressed(failure)
 	}
 	e.outcomes.unreleased = nil
+}
+
+func (e *Engine) discardEarlierSession(inherited inheritedState) {
+	e.endEarlierTransfers(inherited.offerIDs)
 	e.state.Established, e.state.SessionVersion = false, 0
-	e.state.UnreportedFreezes, e.state.PictureGap, e.state.PictureGeneration = nil, nil, 0
 	e.freezes.DiscardInherited()
-	e.intents.DiscardInherited(inherited.actions)
 	if e.lifecycle == leaving && !e.intents.GetLocal().Left {
 		// The application has been told of the end, which is final for an instance.
 		e.end(stopped, e.endReason, "")

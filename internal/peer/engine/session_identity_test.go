@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/engine/intent"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -39,7 +40,12 @@ func TestRecreatedSessionInheritsNoPendingActionOrOffer(t *testing.T) {
 		require.NoError(t, second.ApplyAction(second.now, &wire.Action{Setting: wire.Setting_MUTE, Value: true}))
 		second.receiveRegistration(&wire.Update{CreatedAtMs: createdAtMs, MinTokenIssuedAt: createdAtMs}, generation, nil)
 		second.runUntilIdle()
-		require.False(t, second.settings.Local.VideoPaused)
+		// Only the other devices of the new session pause it.
+		expected := intent.Choice{IsStopped: true, Origin: wire.ChoiceOrigin_UNPROVEN}
+		if generation == 1 {
+			expected = intent.Choice{}
+		}
+		require.Equal(t, expected, intent.GetChoice(second.settings.Local, wire.Setting_PAUSE_VIDEO))
 		require.True(t, second.settings.Local.Muted)
 		require.Empty(t, second.listProposedChanges())
 		require.Contains(t, second.listReportedStates(), wire.TransferState_TRANSFER_FAILED)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
 	"github.com/galewright/galewright/internal/peer/engine/ladder"
+	"github.com/galewright/galewright/internal/peer/engine/probe"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -36,6 +37,14 @@ func (e *Engine) BuildEarlyHello(id channel.SocketID) *wire.Hello {
 	return hello
 }
 
+// IsDialDeferrable is [channel.Channel.IsDialDeferrable].
+func (e *Engine) IsDialDeferrable() bool { return e.channel.IsDialDeferrable() }
+
+// HandleSocketConnect is [channel.Channel.HandleSocketConnect].
+func (e *Engine) HandleSocketConnect(now time.Duration, id channel.SocketID) {
+	e.channel.HandleSocketConnect(now, id)
+}
+
 // HandleSocketOpen reports that a dial completed. uplink is empty if it is unknown.
 func (e *Engine) HandleSocketOpen(now time.Duration, id channel.SocketID, uplink string) {
 	e.channel.HandleSocketOpen(now, id, uplink)
@@ -56,7 +65,7 @@ func (e *Engine) AddNodeURLs(nodeURLs []string) { e.channel.AddNodeURLs(nodeURLs
 func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *wire.ServerMessage) {
 	e.now = now
 	// Without a registry, a socket that has been replaced may be the only one.
-	e.handleNodeChoices(message.DeviceChoices)
+	e.handleDeviceStops(message.DeviceChoices)
 	if !e.channel.HandleMessage(now, id, message) {
 		return
 	}
@@ -67,11 +76,11 @@ func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *
 		e.handleUpdate(message.Update)
 	}
 	e.handleEndAnnouncement(message.Page.GetEndReason())
-	e.freezes.HandlePong(now, message)
-	e.freezes.HandleReply(answered.GetRecordFreezes(), message.Reply.GetResult())
+	e.freezes.HandleMessage(now, message, answered.GetRecordFreezes())
 	e.outcomes.confirmer.HandleReply(answered.GetConfirmTransfers())
 	if message.Reply.GetResult() == wire.Result_STALE {
 		e.planner.HandleRefusal(answered.GetAddPath())
+		e.authority.HandleStaleReply(answered.GetEpoch())
 	}
 	if answered.GetChangeTransfers() != nil {
 		e.plane.SetSaveInterval(time.Duration(message.Reply.DelayMs) * time.Millisecond)
@@ -82,7 +91,8 @@ func (e *Engine) HandleMessage(now time.Duration, id channel.SocketID, message *
 	} else if message.Signal != nil {
 		e.control.HandlePresence(now, message.Signal, assumedRoundTrip)
 	}
-	e.handlePeerClosure(message.IsPeerClosed)
+	e.tickets.HandleTicket(now, message.Ticket)
+	e.peerClosure.handleMessage(e.now, message)
 	if message.Error != nil {
 		e.handleRefusal(message.Error)
 	}
@@ -95,6 +105,11 @@ func (e *Engine) handleRefusal(refusal *wire.SocketError) {
 	case wire.ErrorCode_SESSION_NOT_FOUND:
 		e.plane.GetTransfers().HandleDeletion(refusal)
 		e.handleSessionDeletion(refusal.Message)
+	case wire.ErrorCode_TOKEN_EXPIRED:
+		// An instance that was accepted once keeps its paths, and its status has the reason.
+		if e.authority.GetGeneration() == 0 && e.channel.IsTokenRevoked() {
+			e.end(stopped, wire.Reason_UNAUTHORIZED, refusal.Message)
+		}
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		// An instance that was accepted once keeps trying, through a key rotation or an upgrade.
 		if e.authority.GetGeneration() == 0 && e.channel.IsRefusalFinal() && !e.channel.AwaitsToken(e.now) {
@@ -107,11 +122,13 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 	if !e.checkSessionIdentity(update) {
 		return
 	}
-	e.otherDevice.minTokenIssuedAt = max(e.otherDevice.minTokenIssuedAt, update.MinTokenIssuedAt)
+	e.intents.SetMinTokenIssuedAt(update.MinTokenIssuedAt)
 	for _, peer := range update.Peers {
 		e.handlePeer(peer)
 	}
-	e.plane.GetTransfers().AddLostCancellations(update.LostCancellations)
+	if e.plane.GetTransfers().HandleSenderDecisions(update) && e.lifecycle == confirming {
+		e.endTransfers()
+	}
 	hasGap := update.BaseVersion > e.channel.KnownVersion
 	if hasGap && (e.authority.GetGeneration() == 0 || update.EndReason != wire.Reason_NO_REASON) {
 		// The lost update may hold this instance's generation, without which it cannot
@@ -122,6 +139,9 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 	if !hasGap && !e.channel.IsListIncomplete() &&
 		(e.authority.GetGeneration() != 0 || update.EndReason != wire.Reason_NO_REASON) {
 		e.channel.KnownVersion = max(e.channel.KnownVersion, update.Version)
+	}
+	if update.Legs != nil && e.config.LegsChanged != nil {
+		e.config.LegsChanged(update.Legs)
 	}
 	for _, config := range update.PathConfigs {
 		config.IsRemoteBrowser = e.remoteInstance.GetIsBrowser()
@@ -142,6 +162,7 @@ func (e *Engine) handleUpdate(update *wire.Update) {
 		return
 	}
 	e.handleTransferChanges(update.Transfers)
+	e.departure.handleUpdate(e, update)
 	e.state.recordUpdate(update, e.channel.KnownVersion)
 	if update.EndReason != wire.Reason_NO_REASON {
 		e.handleSessionEnd(update.EndReason)
@@ -152,19 +173,13 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 	switch generation := e.authority.GetGeneration(); {
 	case peer.Role != e.config.Role:
 		e.authority.HandleRegistration(peer)
-		e.startHandover(peer)
 		e.intents.HandleRemotePeer(peer)
 		// From the first epoch on, forgetRemoteInstance discards the speech for an earlier listener.
 		if e.remoteInstance != nil && e.remoteInstance.Id != peer.Instance.GetId() && !e.authority.IsAdmitted() {
 			e.plane.DiscardAudio()
 		}
-		e.handleExpertInstance(peer.Instance)
 		e.remoteInstance = peer.Instance
 	case peer.Instance.GetId() == e.config.Instance.Id:
-		if generation == 0 {
-			e.otherDevice.localActionAt = e.now
-			e.discardOverriddenActions(peer.Intent)
-		}
 		e.authority.HandleRegistration(peer)
 		e.intents.HandleLocalPeer(peer)
 		e.state.SessionKnown, e.channel.Hello.SessionKnown = true, true
@@ -177,28 +192,34 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 // advanceChannel sends what is due through signaling and returns the channel's deadline.
 func (e *Engine) advanceChannel() time.Duration {
 	media := e.getMediaState()
-	e.channel.SetMedia(e.now, media, e.delivery.Uplink)
+	e.channel.SetMedia(e.now, media.ConsiderFade(e.delivery.IsFading, e.now-e.delivery.ReceivedAt), e.delivery.Uplink)
+	isLinkScarce := e.delivery.IsScarce && probe.IsRecent(e.now, e.delivery.ReceivedAt)
+	e.channel.SetLinkScarce(isLinkScarce)
+	e.signals.SetLinkScarce(isLinkScarce)
 	e.channel.SetMediaRelay(e.now, e.paths.GetRelayID(e.delivery.Route.Path))
 	var signal *wire.Signal
 	if e.usesPaths() && e.lifecycle < confirming && e.channel.IsResponsive(e.now) {
 		isStalled := e.authority.IsSettled() && (media == channel.MediaAbsent || media == channel.MediaSilent)
+		e.signals.SetPacing(e.channel.GetNodeAllowance(), isStalled && !e.isReceiving())
 		signal = e.signals.TakeSignal(e.now, e.getRoundTrip(), isStalled)
 		e.control.FillSignal(e.now, signal)
+		if faulty := e.plane.AuditRelays(e.now); faulty != 0 {
+			signal = cmp.Or(signal, new(wire.Signal))
+			signal.FaultyPath = uint32(faulty)
+		}
+		if signal == nil {
+			signal = e.tickets.TakeTicketRequest(e.now)
+		}
 	}
 	deadline := e.channel.Advance(e.now, signal)
+	if e.sendPeerMessage() {
+		deadline = e.now + time.Millisecond
+	}
 	for _, frame := range e.channel.TakeFrames() {
 		e.plane.SendTunnelFrame(frame)
 		deadline = e.now + time.Millisecond
 	}
 	return deadline
-}
-
-func (e *Engine) receiveTunnelFrames() {
-	for _, frame := range e.plane.TakeTunnelFrames() {
-		if id, message := e.channel.HandleTunnelFrame(e.now, frame); message != nil {
-			e.HandleMessage(e.now, id, message)
-		}
-	}
 }
 
 func (e *Engine) getMediaState() channel.MediaState {

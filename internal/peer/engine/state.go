@@ -113,7 +113,9 @@ func (s *persistentState) handleTransferProgress(role wire.Role, progress transf
 
 // saveState gives the driver the state if it has changed.
 func (e *Engine) saveState() {
-	e.storeFreezes()
+	if e.freezes.UpdateState(describeCall(e), e.state.PeerState) {
+		e.state.markChanged()
+	}
 	if !e.state.changed || e.endReason == wire.Reason_REPLACED {
 		return
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	// confirmationSilenceTimeout applies while no node answers. It covers a change of node on a satellite link.
 	confirmationSilenceTimeout = 30 * time.Second
+	// approvalTimeout is how long the receiver of a verified file waits for its sender after a rollback.
+	approvalTimeout = 30 * time.Second
 	// maxConfirmationTime lets a slow disk verify and publish the largest file.
 	maxConfirmationTime = 5 * time.Minute
 	// closingConfirmationTime follows Close, which an application may call as soon as it sees the session's end.
@@ -58,9 +60,12 @@ func (e *Engine) endTransfers() {
 // handleSessionEnd follows each update of a session that has ended.
 func (e *Engine) handleSessionEnd(reason wire.Reason) {
 	if reason == wire.Reason_REGISTRY_ROLLED_BACK && e.lifecycle < confirming {
-		e.outcomes.confirmer.HandleRollback(e.state.PeerState)
+		e.outcomes.confirmer.HandleRollback(e.state.PeerState, e.plane.GetTransfers())
+		e.plane.GetTransfers().AwaitApprovals(e.now + approvalTimeout)
 	}
-	if e.finishFreezes(); !e.needsConfirmation() {
+	call := describeCall(e)
+	call.HasEnded = true
+	if e.freezes.Advance(call); !e.needsConfirmation() {
 		e.end(sessionEnded, reason, "")
 	} else if e.lifecycle < confirming {
 		e.outcomes.deadline = e.now + maxConfirmationTime
@@ -72,7 +77,9 @@ func (e *Engine) handleSessionEnd(reason wire.Reason) {
 
 // needsConfirmation reports whether the instance still has something to tell or to learn in an ended session.
 func (e *Engine) needsConfirmation() bool {
-	return e.outcomes.confirmer.IsPending() || e.isAnnouncingLeave() || e.owesFreezes()
+	// The epoch no longer changes, so a request that was refused as stale would stay so.
+	isRefused := e.lifecycle == confirming && e.channel.GetResult(slotFreezes) == wire.Result_STALE
+	return e.outcomes.confirmer.IsPending() || e.isAnnouncingLeave() || e.freezes.HasUnreported() && !isRefused
 }
 
 func (e *Engine) submitConfirmation() {
@@ -92,7 +99,7 @@ func (e *Engine) advanceConfirmation() time.Duration {
 		e.end(sessionEnded, e.endReason, "")
 		return clock.Never
 	}
-	e.submitFreezes()
+	e.submitObservations()
 	e.publishChanges()
 	return min(deadline, e.now+maxAdvanceInterval, e.advanceLeave(), e.advanceChannel())
 }

@@ -129,7 +129,7 @@ func TestSavedBytesDoNotDecreaseAcrossARestartOfTheSender(t *testing.T) {
 	}
 }
 
-func TestVerifiedFileOfAMissingSessionIsPublishedUnlessItsOutcomeIsFinal(t *testing.T) {
+func TestVerifiedFileOfAMissingSessionIsWithheldUnlessItsOutcomeIsFinal(t *testing.T) {
 	for _, areOutcomesFinal := range []bool{false, true} {
 		for _, restarts := range []bool{false, true} {
 			receiver := startStoredInstance(t, t.TempDir())
@@ -144,8 +144,17 @@ func TestVerifiedFileOfAMissingSessionIsPublishedUnlessItsOutcomeIsFinal(t *test
 				Code: wire.ErrorCode_SESSION_NOT_FOUND, AreOutcomesFinal: areOutcomesFinal,
 			}})
 			receiver.runUntilIdle()
-			_, err := os.Stat(filepath.Join(receiver.directory, fileName))
-			require.Equal(t, !areOutcomesFinal, err == nil, "restarts %t", restarts)
+			require.NoFileExists(t, filepath.Join(receiver.directory, fileName))
+			outcome := receiver.reports[len(receiver.reports)-1]
+			require.Equal(t, wire.TransferState_TRANSFER_FAILED, outcome.State)
+			require.Empty(t, outcome.Location)
+			location := filepath.Join(receiver.directory, ".galewright", "withheld", outcome.ID.String(), fileName)
+			if content, err := os.ReadFile(location); areOutcomesFinal {
+				require.ErrorIs(t, err, os.ErrNotExist, "restarts %t", restarts)
+			} else {
+				require.EqualValues(t, fileContent, content, "restarts %t", restarts)
+				require.Contains(t, outcome.Failure, location)
+			}
 		}
 	}
 }

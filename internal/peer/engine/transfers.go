@@ -17,6 +17,8 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 	if e.FindOutgoingFile(wire.TransferID(outgoing.Id)) != nil {
 		e.inherited.adoptOffer(outgoing.Id)
 		return nil
+	} else if isDeparting(e) {
+		return ErrEnded
 	}
 	if outgoing.WholeSource {
 		outgoing.File.Replaces = e.state.findReplaced(outgoing)
@@ -53,6 +55,11 @@ func (e *Engine) FindOutgoingFile(id wire.TransferID) *wire.OutgoingFile {
 
 func (e *Engine) handleTransferChanges(records []*wire.Transfer) {
 	for _, record := range records {
+		if e.config.Instance.IsStoreUnknown {
+			// The state says nothing about the transfer.
+			e.plane.HandleTransferChange(record)
+			continue
+		}
 		e.outcomes.confirmer.HandleRecord(record, e.state.PeerState)
 		if reconciled := transfer.ReconcileRecord(record, e.state.PeerState, e.config.Role); reconciled != nil {
 			e.plane.HandleTransferChange(reconciled)
@@ -136,13 +143,17 @@ func (e *Engine) advanceTransfers(operations []transfer.Operation, progresses []
 
 // storeProgress saves a new transfer or an outcome at once, so that the driver can make it durable before it reports it.
 func (e *Engine) storeProgress(progresses []transfer.Progress) {
+	hasNewList := e.plane.GetTransfers().UpdateProvisionalList(e.state.PeerState)
+	if hasNewList {
+		e.state.markChanged()
+	}
 	for _, progress := range progresses {
 		if progress.State.IsTerminal() {
 			e.intents.ForgetTransfer(progress.ID)
 		}
 		e.state.handleTransferProgress(e.config.Role, progress)
 	}
-	if len(progresses) > 0 {
+	if len(progresses) > 0 || hasNewList {
 		e.saveState()
 	}
 }

@@ -24,10 +24,12 @@ type Config struct {
 	URLs []string
 	// ReadToken is called again whenever a node refuses the token.
 	ReadToken func() (string, error)
-	// TLS verifies signaling nodes and relays. Nil selects the system's roots.
-	TLS *tls.Config
+	// GetTLS is [client.Config.GetTLS].
+	GetTLS func() *tls.Config
 	// Directory holds received files and the state needed to resume.
 	Directory string
+	// Bucket, unless it is nil, holds them in place of Directory.
+	Bucket client.Bucket
 	// ConnectTimeout bounds the wait for the cluster's first answer; 0 does not. Later outages have no limit.
 	ConnectTimeout time.Duration
 	// UplinkCosts and AllowMeteredFiles are those of [client.Config].

@@ -25,6 +25,8 @@ type upload struct {
 	// occurrence tells apart the files of one batch that have one name and content. With
 	// attempt, which counts failed transfers of earlier runs, it forms the idempotency key.
 	occurrence, attempt int
+	// sharesPath is true if another file of the batch is sent under the same path.
+	sharesPath bool
 }
 
 func (u *upload) formatKey(attempt int) string { return fmt.Sprint(u.occurrence, "/", attempt) }
@@ -44,8 +46,8 @@ func (b *batch) offerFiles(ctx context.Context, sources []sourceFile) (endErr er
 		if ctx.Err() != nil {
 			return errInterrupted
 		}
-		started := &upload{sourceFile: source}
-		switch isDelivered, err := b.startUpload(ctx, started, pathCounts[source.getSentPath()] > 1); {
+		started := &upload{sourceFile: source, sharesPath: pathCounts[source.getSentPath()] > 1}
+		switch isDelivered, err := b.startUpload(ctx, started); {
 		case isDelivered:
 		case errors.Is(err, errInterrupted):
 			return err
@@ -94,17 +96,28 @@ func (b *batch) indexEarlierTransfers() {
 
 // lacksFirstOccurrence reports whether no known transfer has the key of the first file with the content of transfer.
 func (b *batch) lacksFirstOccurrence(transfer client.Progress) bool {
-	file := transfer.File
-	return !slices.ContainsFunc(b.listKeyedIDs(&upload{occurrence: 1}, &wire.FileInfo{
+	return !slices.ContainsFunc(b.listFirstOccurrenceIDs(transfer.File), func(id client.TransferID) bool {
+		return b.isSent[id] || b.isInherited[id]
+	})
+}
+
+func (b *batch) listFirstOccurrenceIDs(file *client.FileInfo) []client.TransferID {
+	return b.listKeyedIDs(&upload{occurrence: 1}, &wire.FileInfo{
 		Name: file.Name, Directory: file.Directory, OriginalName: file.OriginalName,
 		MimeType: file.MIMEType, Metadata: []byte(file.Metadata), Digest: file.Digest,
-	}), func(id client.TransferID) bool { return b.isSent[id] || b.isInherited[id] })
+	})
+}
+
+// hasFirstKey reports whether a run without any state would offer file under the ID of result. The registry keeps
+// that ID for the whole session, but not the failures and the order of files from which any other key follows.
+func (b *batch) hasFirstKey(file *upload, result client.Progress) bool {
+	return !file.sharesPath && result.ID == b.listFirstOccurrenceIDs(result.File)[0]
 }
 
 // startUpload reports a file that an earlier run has delivered. Otherwise it adopts a transfer with its content, or starts one.
-func (b *batch) startUpload(ctx context.Context, file *upload, sharesPath bool) (isDelivered bool, err error) {
+func (b *batch) startUpload(ctx context.Context, file *upload) (isDelivered bool, err error) {
 	path := file.getSentPath()
-	if sharesPath || len(b.isSent) > 0 || len(b.adoptable[path]) > 0 {
+	if file.sharesPath || len(b.isSent) > 0 || len(b.adoptable[path]) > 0 {
 		if file.digest, err = computeDigest(file.path); err != nil {
 			return false, err
 		}

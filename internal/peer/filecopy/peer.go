@@ -28,6 +28,8 @@ type peer struct {
 	isLoaded   atomic.Bool
 	// outgoingOutcomeCount rises with each outcome of an outgoing transfer.
 	outgoingOutcomeCount atomic.Int64
+	// stateOnlyPath names a delivered file that the next run can recognize only by the saved state, or is empty.
+	stateOnlyPath string
 
 	// mutex protects the fields below.
 	mutex     sync.Mutex
@@ -40,6 +42,8 @@ type peer struct {
 	wasUnfinished map[client.TransferID]bool
 	// registered is true once the registry has answered.
 	registered bool
+	// unauthorizedAt is when status got the reason ReasonUnauthorized, if it has that.
+	unauthorizedAt time.Time
 	// previousToken is the last result of Config.ReadToken.
 	previousToken string
 	tokenErr      error
@@ -57,12 +61,17 @@ func newPeer(config Config) *peer {
 func connectPeer(ctx context.Context, config Config) (*peer, error) {
 	p := newPeer(config)
 	var err error
+	if config.Bucket != nil {
+		if p.store.Store, err = openObjectStore(ctx, config); err != nil {
+			return nil, err
+		}
+	}
 	p.Session, err = client.Connect(ctx, client.Config{
 		URLs: config.URLs, Token: p.readToken, Store: p.store,
-		Video: client.VideoConfig{Disabled: true}, TLS: config.TLS,
+		Video: client.VideoConfig{Disabled: true}, GetTLS: config.GetTLS, UnattendedChoices: &client.MediaChoices{},
 		UplinkCosts: config.UplinkCosts, AllowMeteredFiles: config.AllowMeteredFiles,
 		Events: client.Events{
-			StatusChanged: callLocked(p, func(status client.Status) { p.status = status }),
+			StatusChanged: callLocked(p, p.statusChangedLocked),
 			GrantAdopted:  callLocked(p, p.grantAdoptedLocked),
 			TransferProgressed: func(progress client.Progress) {
 				callLocked(p, p.transferProgressedLocked)(p.checkArrival(progress))
@@ -82,6 +91,13 @@ func callLocked[Event any](p *peer, handle func(Event)) func(Event) {
 		defer p.mutex.Unlock()
 		handle(event)
 	}
+}
+
+func (p *peer) statusChangedLocked(status client.Status) {
+	if p.status.Reason != client.ReasonUnauthorized {
+		p.unauthorizedAt = time.Now()
+	}
+	p.status = status
 }
 
 // transferProgressedLocked leaves outgoing results to Send, which repeats a transfer that failed in an earlier run.
@@ -165,7 +181,7 @@ func (p *peer) pollState(isDoneLocked func() bool) (done bool, err error) {
 	switch timeout := p.config.ConnectTimeout; {
 	case isDoneLocked():
 		return true, nil
-	case stopped:
+	case stopped, p.status.Reason == client.ReasonUnauthorized && timeout > 0 && time.Since(p.unauthorizedAt) > timeout:
 		return false, explainEnd(p.status)
 	case !p.registered && timeout > 0 && time.Since(p.startedAt) > timeout:
 		return false, fmt.Errorf(
@@ -219,8 +235,11 @@ func runPeer(ctx context.Context, config Config, run func(*peer) error) error {
 		return err
 	}
 	err = run(p)
-	// The outcomes are in the registry, so a state that could not be saved changes none.
-	if closeErr := p.Close(); closeErr != nil {
+	if closeErr := p.Close(); closeErr != nil && p.stateOnlyPath != "" {
+		err = errors.Join(err, fmt.Errorf("%q has arrived, but sending it again in this session may deliver a second copy: %w",
+			p.stateOnlyPath, closeErr))
+	} else if closeErr != nil {
+		// The registry answers the next run.
 		p.display.eraseStatus()
 		fmt.Fprintln(config.Progress, "warning:", closeErr)
 	}

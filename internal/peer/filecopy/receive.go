@@ -10,7 +10,7 @@ import (
 	"github.com/galewright/galewright/client"
 )
 
-// Receive saves the other peer's files in config.Directory until the session or
+// Receive saves the other peer's files in config.Directory or config.Bucket until the session or
 // ctx ends. It returns nil if every file that was offered has arrived.
 func Receive(ctx context.Context, config Config) error {
 	return runPeer(ctx, config, func(p *peer) error {
@@ -30,6 +30,9 @@ func (p *peer) checkArrival(progress client.Progress) client.Progress {
 	if progress.Outgoing || !isCompleted(progress) || progress.Location != "" ||
 		slices.Contains(p.store.getState().ReceivedTransfers, uint64(progress.ID)) {
 		return progress
+	}
+	if p.config.Bucket != nil {
+		return checkArrivalInBucket(p.config.Bucket, p.store.sessionID, progress)
 	}
 	// filepath.Join would resolve ".." in the directory without regard to symbolic links.
 	path := p.config.Directory + string(filepath.Separator) + progress.File.GetPath()

@@ -21,7 +21,8 @@ type SendOptions struct {
 }
 
 // Send returns nil once the other peer has saved and verified every file. It
-// resumes or skips a file that an earlier run sent in the same session.
+// resumes or skips a file that an earlier run sent in the same session, and
+// fails if the next run could not, because the state was not saved.
 func Send(ctx context.Context, config Config, paths []string, options SendOptions) error {
 	sources, err := listSources(paths, options.Recursive)
 	if err == nil {
@@ -72,6 +73,9 @@ func (b *batch) collectResults(ctx context.Context) error {
 			if file.attempt++; b.offerFile(ctx, file) == nil {
 				continue
 			}
+		}
+		if isCompleted(result) && !b.hasFirstKey(file, result) {
+			b.stateOnlyPath = result.File.GetPath()
 		}
 		b.addResult(result)
 		b.unfinished = slices.DeleteFunc(b.unfinished, func(other *upload) bool { return other == file })

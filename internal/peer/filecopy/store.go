@@ -12,6 +12,7 @@ import (
 type observedStore struct {
 	client.Store
 	client.StoreSession
+	sessionID string
 	// unreleased holds the outcomes that the previous run may not have printed.
 	unreleased []*wire.Transfer
 
@@ -22,6 +23,7 @@ type observedStore struct {
 }
 
 func (s *observedStore) OpenSession(sessionID string, role client.Role) (_ client.StoreSession, err error) {
+	s.sessionID = sessionID
 	s.StoreSession, err = s.Store.OpenSession(sessionID, role)
 	return s, err
 }

@@ -94,7 +94,8 @@ func (o *storageOutput) executeOnStore(operation transfer.Operation) transfer.Re
 	if o.isStoreAbandoned.Load() {
 		return transfer.Result{Operation: operation, Err: errStoreBlocked}
 	}
-	if kind := operation.Kind; kind == transfer.OpenFile || kind == transfer.VerifyFile || kind == transfer.PublishFile {
+	if kind := operation.Kind; kind == transfer.OpenFile || kind == transfer.VerifyFile || kind == transfer.PublishFile ||
+		kind == transfer.WithholdFile {
 		o.pendingFileSize.Add(int64(operation.File.Size))
 		defer o.pendingFileSize.Add(-int64(operation.File.Size))
 	}

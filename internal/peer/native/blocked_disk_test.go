@@ -204,7 +204,8 @@ func TestBlockedStoreDelaysTheOutcomeOnlyUntilTheTimeout(t *testing.T) {
 }
 
 func TestCloseAbandonsABlockedStoreAndLosesNoFile(t *testing.T) {
-	deletion := &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_SESSION_NOT_FOUND}}
+	// The blocked store does not record that the transfer was finalizing, so only the tombstone tells the next instance.
+	deletion := &wire.ServerMessage{Error: &wire.SocketError{Code: wire.ErrorCode_SESSION_NOT_FOUND, UnconfirmedTransfers: []uint64{1}}}
 	for _, hasSessionEnded := range []bool{false, true} {
 		runWithDisks(t, func(f *diskFixture) {
 			startedAt := time.Now()

@@ -2,7 +2,6 @@ package native
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/intent"
+	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/peer/transport"
@@ -20,6 +21,7 @@ import (
 	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/platform/network/httpclient"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/roster"
 )
 
 // Config configures a Session. client.Config documents the fields that both have.
@@ -30,23 +32,28 @@ type Config struct {
 
 	FetchURLs func(ctx context.Context) ([]string, error)
 
-	Video         engine.VideoConfig
-	MaxAudioDelay time.Duration
-	Decoder       Decoder
-	Events        Events
-	OpenSource    func(locator string) (io.ReaderAt, error)
-	Logger        *slog.Logger
+	UnattendedChoices *intent.MediaChoices
+
+	Video            engine.VideoConfig
+	MaxAudioDelay    time.Duration
+	Decoder          Decoder
+	ThumbnailDecoder Decoder
+	Events           Events
+	OpenSource       func(locator string) (io.ReaderAt, error)
+	Logger           *slog.Logger
 
 	UplinkCosts       map[string]wire.UplinkCost
 	AllowMeteredFiles bool
 
-	TLS       *tls.Config
+	GetTLS    network.TLSSource
 	Transport transport.Transport
 	Dialer    Dialer
 	// Access is shared by the default Dialer and Transport. It defaults to the host's network.
 	Access *network.Access
 	Clock  clock.Clock
 	Tuning engine.Tuning
+	// IsSFU makes the session one leg of a group call. See [Session.ReadLeg].
+	IsSFU bool
 }
 
 // Decoder decodes the video of an expert. Calls do not overlap.
@@ -56,22 +63,26 @@ type Decoder interface {
 }
 
 // Events are optional callbacks, which must not modify their arguments. The first
-// three share one queue. Each of the others has its own.
+// four share one queue. Each of the others has its own.
 type Events struct {
 	StatusChanged      func(engine.Status)
 	SettingsChanged    func(engine.Settings)
 	GrantAdopted       func(*wire.Grant)
+	TracksChanged      func([]track.Status)
 	TransferProgressed func(transfer.Progress)
 	AudioReceived      func(wire.AudioPacket)
 	MessageReceived    func(wire.Message)
+	// These two share the queues of MessageReceived and AudioReceived.
+	ParticipantsChanged      func([]roster.Participant)
+	ParticipantAudioReceived func(participantID string, packet wire.AudioPacket)
 }
 
 func (c *Config) applyDefaults() error {
 	if c.Token == nil || c.Store == nil {
 		return fmt.Errorf("%w: Token and Store are required", engine.ErrInvalidConfig)
 	}
-	if c.Video.Codec > wire.CodecH264 {
-		return fmt.Errorf("%w: Video.Codec %d, expected VP8 or H.264", engine.ErrInvalidConfig, c.Video.Codec)
+	if err := validateCodec(c.Video.Codec); err != nil {
+		return err
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
@@ -86,15 +97,22 @@ func (c *Config) applyDefaults() error {
 		c.Access = network.NewAccess(&network.Host{}, c.Clock)
 	}
 	if c.Dialer == nil {
-		c.Dialer = NewWebSocketDialer(c.Access, c.TLS)
+		c.Dialer = NewWebSocketDialer(c.Access, c.GetTLS)
 	}
 	if c.Transport == nil {
 		defaultTransport := webrtc.New(c.Access, c.Clock)
-		defaultTransport.RelayTLS = c.TLS
+		defaultTransport.RelayTLS = c.GetTLS
 		c.Transport = defaultTransport
 	}
 	if c.OpenSource == nil {
 		c.OpenSource = func(locator string) (io.ReaderAt, error) { return os.Open(locator) }
+	}
+	return nil
+}
+
+func validateCodec(codec wire.Codec) error {
+	if codec > wire.CodecH264 {
+		return fmt.Errorf("%w: Video.Codec %d, expected VP8 or H.264", engine.ErrInvalidConfig, codec)
 	}
 	return nil
 }

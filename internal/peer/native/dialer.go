@@ -27,16 +27,9 @@ type Socket = interface {
 	Close() error
 }
 
-// NewWebSocketDialer returns the default Dialer. A nil tlsConfig trusts the system's certificate authorities.
-func NewWebSocketDialer(access *network.Access, tlsConfig *tls.Config) Dialer {
-	if tlsConfig = tlsConfig.Clone(); tlsConfig == nil {
-		tlsConfig = &tls.Config{}
-	}
-	if tlsConfig.ClientSessionCache == nil {
-		// Resumption omits the certificate chain, and under TLS 1.2 a round trip.
-		tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(0)
-	}
-	return webSocketDialer{access: access, tlsConfig: tlsConfig}
+// NewWebSocketDialer returns the default Dialer.
+func NewWebSocketDialer(access *network.Access, getTLS network.TLSSource) Dialer {
+	return webSocketDialer{access: access, getTLS: getTLS, sessionCache: tls.NewLRUClientSessionCache(0)}
 }
 
 // earlyHelloKey is the context key by which an early hello reaches the default Dialer, also through a wrapper.
@@ -48,15 +41,32 @@ func GetEarlyHello(ctx context.Context) *wire.Hello {
 	return hello
 }
 
+// connectCallbackKey is the context key of a func() that the default Dialer calls between TCP and TLS.
+type connectCallbackKey struct{}
+
+// deferrableKey is the context key of a bool that makes the default Dialer offer wire.DeferrableProtocol.
+type deferrableKey struct{}
+
 type webSocketDialer struct {
-	access    *network.Access
-	tlsConfig *tls.Config
+	access *network.Access
+	getTLS network.TLSSource
+	// sessionCache allows resumption, which omits the certificate chain, and under TLS 1.2 a round trip.
+	sessionCache tls.ClientSessionCache
 }
 
 func (d webSocketDialer) DialSocket(ctx context.Context, nodeURL string, local netip.Addr) (Socket, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	httpClient := httpclient.New(ctx, d.access, local, d.tlsConfig, nil)
+	tlsConfig := d.getTLS.BuildConfig()
+	if tlsConfig.ClientSessionCache == nil {
+		tlsConfig.ClientSessionCache = d.sessionCache
+	}
+	if isDeferrable, _ := ctx.Value(deferrableKey{}).(bool); isDeferrable {
+		// A proxy that terminates TLS refuses a list without a protocol that it knows.
+		tlsConfig.NextProtos = []string{"http/1.1", wire.DeferrableProtocol}
+	}
+	reportConnect, _ := ctx.Value(connectCallbackKey{}).(func())
+	httpClient := httpclient.New(ctx, d.access, local, tlsConfig, reportConnect)
 	subprotocols := wire.FormatSubprotocols(GetEarlyHello(ctx))
 	connection, err := httpclient.DialWebSocket(ctx, httpClient, wire.FormatSocketURL(nodeURL), subprotocols...)
 	if err != nil {

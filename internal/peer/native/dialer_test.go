@@ -1,6 +1,7 @@
 package native
 
 import (
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/coder/websocket"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/platform/clock"
@@ -34,7 +36,7 @@ func startSocketServer(t *testing.T) (nodeURL string, clientTLS *tls.Config) {
 }
 
 func newHostDialer(tlsConfig *tls.Config) Dialer {
-	return NewWebSocketDialer(network.NewAccess(network.Host{}, clock.NewSystem()), tlsConfig)
+	return NewWebSocketDialer(network.NewAccess(network.Host{}, clock.NewSystem()), network.NewStaticTLSSource(tlsConfig))
 }
 
 func TestRedialResumesTheTLSSession(t *testing.T) {
@@ -56,4 +58,17 @@ func TestDialErrorsNameTheirCause(t *testing.T) {
 	require.Contains(t, network.DescribeError(err), "untrusted certificate: x509: ")
 	_, err = newHostDialer(clientTLS).DialSocket(t.Context(), nodeURL+"/other", netip.Addr{})
 	require.Equal(t, "HTTP status 404 instead of a WebSocket upgrade", network.DescribeError(err))
+}
+
+func TestOnlyADeferrableDialSaysSoAndStillReachesAnHTTPServer(t *testing.T) {
+	nodeURL, clientTLS := startSocketServer(t)
+	for isDeferrable, expected := range map[bool]string{false: "", true: "http/1.1"} {
+		clientTLS.VerifyConnection = func(state tls.ConnectionState) error {
+			assert.Equal(t, expected, state.NegotiatedProtocol)
+			return nil
+		}
+		socket, err := newHostDialer(clientTLS).DialSocket(context.WithValue(t.Context(), deferrableKey{}, isDeferrable), nodeURL, netip.Addr{})
+		require.NoError(t, err)
+		_ = socket.Close()
+	}
 }

@@ -3,32 +3,55 @@ package native
 import (
 	"time"
 
-	"github.com/galewright/galewright/internal/peer/bitstream"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 // ForwardFrame sends a frame that was captured at captureTime and encoded without a plan.
 // It returns false if the frame is not used.
-func (s *Session) ForwardFrame(captureTime time.Time, frame wire.Frame) (isUsed bool) {
-	if s.role == wire.Role_EXPERT {
-		s.RefuseFrame("an expert called ForwardFrame, but only the field peer sends video")
+func (t *LocalTrack) ForwardFrame(captureTime time.Time, frame wire.Frame) (isUsed bool) {
+	if t.isCameraOfExpert() {
+		t.RefuseFrame("an expert called ForwardFrame, but only the field peer sends video")
 		return false
 	}
-	frame.Codec = s.config.Video.Codec
-	err := bitstream.ValidateFrame(frame)
-	s.handleEvent(func(now time.Duration) {
-		if err != nil {
-			s.setFrameRefusalLocked(err.Error())
-			s.engine.DiscardForwardedFrames()
+	frame.Track, frame.Codec = t.id, t.codec
+	t.handleTrackEvent(func(now time.Duration) {
+		frame, hasPicture := t.stream.CompleteFrame(frame)
+		if !hasPicture {
 			return
 		}
-		frame.CapturedAt, frame.Repeated = computeCaptureTime(now, captureTime), s.media.repetitions.AddFrame(frame)
-		if isUsed = s.engine.ForwardFrame(now, frame); isUsed {
-			s.setFrameRefusalLocked("")
-			s.media.updateResolution(frame)
+		if err := t.stream.ValidateForwardedFrame(frame); err != nil {
+			t.setFrameRefusalLocked(err.Error())
+			t.session.engine.DiscardForwardedFrames(t.id)
+			return
+		}
+		frame.CapturedAt = computeCaptureTime(now, captureTime)
+		frame.Repeated = t.stream.DetectRepetition(frame)
+		if isUsed = t.session.engine.ForwardFrame(now, frame); isUsed {
+			t.setFrameRefusalLocked("")
+			t.session.media.updateResolution(frame)
 		}
 	})
 	return isUsed
+}
+
+// ReportCameraError states that frames for ForwardFrame are lost because of err. A nil err withdraws the text.
+func (t *LocalTrack) ReportCameraError(err error) {
+	var text string
+	if err != nil {
+		text = err.Error()
+	}
+	t.handleTrackEvent(func(time.Duration) {
+		if t.setFrameRefusalLocked(text); err != nil {
+			t.session.engine.DiscardForwardedFrames(t.id)
+		}
+	})
+}
+
+// NeedsKeyframe reports whether a keyframe for ForwardFrame would give the expert a current picture sooner.
+func (t *LocalTrack) NeedsKeyframe() bool {
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	return !t.isUnpublished && t.session.engine.NeedsForwardedKeyframe(t.session.getTime(), t.id)
 }
 
 // computeCaptureTime returns the positive instant of captureTime, at most now. It must be called after now was read:

@@ -21,16 +21,22 @@ func (s *Session) SendMessage(message wire.Message) (err error) {
 
 func (a *applicationOutput) DeliverMessage(message wire.Message) {
 	switch callback := a.session.config.Events.MessageReceived; {
+	case a.session.engine.IsRoster(message):
+		a.deliverRosterLocked(message)
 	case !message.LatestValue:
 		a.messages.tasks.post(func() {
 			if callback != nil && !a.session.leavesMessagesToNextInstance() {
 				callback(message)
 			}
-			a.session.handleEvent(func(time.Duration) { a.session.engine.MarkMessageConsumed() })
+			a.session.markMessageConsumed()
 		})
 	case callback != nil:
 		a.postLatestValueLocked(callback, message)
 	}
+}
+
+func (s *Session) markMessageConsumed() {
+	s.handleEvent(func(time.Duration) { s.engine.MarkMessageConsumed() })
 }
 
 func (s *Session) leavesMessagesToNextInstance() bool {
@@ -44,14 +50,14 @@ func (a *applicationOutput) postLatestValueLocked(callback func(wire.Message), m
 	if queue.latestValues == nil {
 		queue.latestValues = map[string]wire.Message{}
 	}
-	_, posted := queue.latestValues[message.Topic]
-	if queue.latestValues[message.Topic] = message; posted {
+	_, posted := queue.latestValues[message.GetKey()]
+	if queue.latestValues[message.GetKey()] = message; posted {
 		return
 	}
 	queue.tasks.post(func() {
 		a.session.mutex.Lock()
-		newest := queue.latestValues[message.Topic]
-		delete(queue.latestValues, message.Topic)
+		newest := queue.latestValues[message.GetKey()]
+		delete(queue.latestValues, message.GetKey())
 		a.session.mutex.Unlock()
 		callback(newest)
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
+	"github.com/galewright/galewright/internal/wire/roster"
 )
 
 // These bound the frames and the audio packets that wait for a slow application. A backlog of speech arrives at once.
@@ -16,22 +17,21 @@ const (
 	maxQueuedAudio = 1500
 )
 
-// maxDecoderStartDelay is how long a frame that finds the decoder idle needs no second check of its epoch, because
-// the next packet often brings a new one. A starved or paused process can start the decoder's goroutine much later.
-const maxDecoderStartDelay = 20 * time.Millisecond
-
 // applicationOutput calls the application. Each kind of payload has its own queue,
 // so a blocked callback or decoder cannot hold back the status.
 type applicationOutput struct {
-	session                           *Session
-	events, transfers, audio, decoder taskQueue
-	messages                          messageQueue
+	session                  *Session
+	events, transfers, audio taskQueue
+	// decoder is that of the camera, and trackDecoders holds those of the other tracks.
+	decoder       decoderQueue
+	trackDecoders map[wire.TrackID]*decoderQueue
+	messages      messageQueue
 	// engineStatus is the engine's newest status, and status what the application was told.
 	engineStatus, status engine.Status
-	// needsKeyframe is true after a frame was skipped or failed. Only the decoder's goroutine uses it.
-	needsKeyframe bool
 	// epoch is the adopted epoch. The decoder's goroutine reads it without the session's mutex.
 	epoch atomic.Uint64
+	// participants is the newest list of a group call.
+	participants []roster.Participant
 }
 
 func postEvent[Event any](queue *taskQueue, callback func(Event), event Event) {
@@ -60,7 +60,7 @@ func (a *applicationOutput) getDetailLocked() string {
 	case status.Reason == wire.Reason_STORAGE_BACKPRESSURE:
 		return cmp.Or(a.session.storage.failure, status.Detail)
 	default:
-		return cmp.Or(a.session.media.refusal, status.Detail)
+		return cmp.Or(a.session.refusal, status.Detail)
 	}
 }
 
@@ -103,7 +103,7 @@ func (a *applicationOutput) PlayAudio(packet wire.AudioPacket) {
 	s := a.session
 	if a.audio.countTasks() >= maxQueuedAudio {
 		s.engine.HandleAudioOverflow()
-	} else if callback := s.config.Events.AudioReceived; callback != nil {
+	} else if callback := a.selectAudioCallbackLocked(packet); callback != nil {
 		postedAt := s.getTime()
 		a.audio.post(func() {
 			if s.getTime()-postedAt > maxAudioLag {
@@ -115,51 +115,3 @@ func (a *applicationOutput) PlayAudio(packet wire.AudioPacket) {
 }
 
 func (a *applicationOutput) EngineStopped() { go a.session.releaseResources() }
-
-// postDecoderCall discards call if the session closes first, because the application may then release its decoder.
-func (a *applicationOutput) postDecoderCall(call func(Decoder)) {
-	a.decoder.post(func() {
-		if decoder := a.session.config.Decoder; decoder != nil && a.session.ctx.Err() == nil {
-			call(decoder)
-		}
-	})
-}
-
-func (a *applicationOutput) ResetDecoder() { a.postDecoderCall(Decoder.Reset) }
-
-func (a *applicationOutput) DecodeFrame(path wire.PathID, frame wire.Frame) {
-	a.session.media.updateResolution(frame)
-	if queuedCount := a.decoder.countTasks(); queuedCount < maxQueuedMedia {
-		a.postDecoderCall(a.buildDecodeCall(path, frame, queuedCount == 0))
-	} else if queuedCount == maxQueuedMedia {
-		a.postDecoderCall(func(Decoder) { a.requestKeyframe() })
-	}
-}
-
-func (a *applicationOutput) buildDecodeCall(path wire.PathID, frame wire.Frame, isDecoderIdle bool) func(Decoder) {
-	isAccepted, postedAt := isDecoderIdle && uint64(frame.Epoch) == a.epoch.Load(), a.session.getTime()
-	return func(decoder Decoder) {
-		a.runDecoder(decoder, path, frame, isAccepted && a.session.getTime()-postedAt <= maxDecoderStartDelay)
-	}
-}
-
-func (a *applicationOutput) runDecoder(decoder Decoder, path wire.PathID, frame wire.Frame, isAccepted bool) {
-	s := a.session
-	if a.needsKeyframe = a.needsKeyframe && !frame.Keyframe; a.needsKeyframe {
-		return
-	}
-	// A newer epoch may have been adopted while the frame was queued.
-	if !isAccepted && uint64(frame.Epoch) != a.epoch.Load() {
-		a.requestKeyframe()
-	} else if err := decoder.Decode(frame); err != nil {
-		s.config.Logger.Warn("decoding failed", "frame", frame.Number, "error", err)
-		a.requestKeyframe()
-	} else {
-		s.handleEvent(func(now time.Duration) { s.engine.HandleDecodedFrame(now, path, frame.FrameHeader) })
-	}
-}
-
-func (a *applicationOutput) requestKeyframe() {
-	a.needsKeyframe = true
-	a.session.handleEvent(a.session.engine.HandleDecodeFailure)
-}

@@ -3,6 +3,7 @@ package native
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/channel"
@@ -16,6 +17,8 @@ const (
 	firstSocketID channel.SocketID = 1
 	// firstDialMargin covers the jitter between two handshakes that began together.
 	firstDialMargin = 50 * time.Millisecond
+	// farewellTimeout bounds the write of the last message, which blocks only on a full send buffer.
+	farewellTimeout = 250 * time.Millisecond
 )
 
 // socketOutput performs the engine's signaling I/O.
@@ -23,6 +26,8 @@ type socketOutput struct {
 	session  *Session
 	open     map[channel.SocketID]*socketState
 	rotation uplinkRotation
+	// farewell counts the write that must precede the closing of the last socket.
+	farewell sync.WaitGroup
 }
 
 type socketState struct {
@@ -46,7 +51,10 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 	go func() {
 		origin := selectUplink(s.config.Access.ListInternetUplinks(), preferredUplink, turn)
 		uplink := origin.uplink.Name
-		dialContext := network.WithUplinkName(o.attachEarlyHello(ctx, id), uplink)
+		dialContext := network.WithUplinkName(o.attachEngineState(ctx, id), uplink)
+		dialContext = context.WithValue(dialContext, connectCallbackKey{}, func() {
+			s.handleEvent(func(now time.Duration) { s.engine.HandleSocketConnect(now, id) })
+		})
 		socket, err := s.config.Dialer.DialSocket(dialContext, nodeURL, origin.local)
 		if err == nil {
 			s.config.Logger.Debug("signaling socket opened", "node", nodeURL, "uplink", uplink)
@@ -70,9 +78,10 @@ func (o *socketOutput) DialSocket(id channel.SocketID, nodeURL, preferredUplink 
 	}()
 }
 
-func (o *socketOutput) attachEarlyHello(ctx context.Context, id channel.SocketID) context.Context {
+func (o *socketOutput) attachEngineState(ctx context.Context, id channel.SocketID) context.Context {
 	o.session.mutex.Lock()
 	defer o.session.mutex.Unlock()
+	ctx = context.WithValue(ctx, deferrableKey{}, o.session.engine.IsDialDeferrable())
 	return context.WithValue(ctx, earlyHelloKey{}, o.session.engine.BuildEarlyHello(id))
 }
 
@@ -126,6 +135,16 @@ func (o *socketOutput) SendMessage(id channel.SocketID, message *wire.ClientMess
 			state.cancel()
 		}
 	})
+	if message.Farewell {
+		delete(o.open, id)
+		o.farewell.Go(func() { o.closeAfterWrites(state) })
+	}
+}
+
+func (o *socketOutput) closeAfterWrites(state *socketState) {
+	defer state.cancel()
+	defer o.session.config.Clock.AfterFunc(farewellTimeout, state.cancel).Stop()
+	state.writes.waitForTasks()
 }
 
 func (o *socketOutput) FetchToken() {

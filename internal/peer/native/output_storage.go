@@ -27,7 +27,7 @@ const (
 // storageOutput performs the engine's disk work on other goroutines.
 type storageOutput struct {
 	session    *Session
-	stored     store.Session
+	stored     writableStore
 	executor   *transferio.Executor
 	operations sync.WaitGroup
 	devices    sourceDevices
@@ -49,6 +49,8 @@ type storageOutput struct {
 	unwritten atomic.Pointer[[]byte]
 	// stateSequence numbers the newest state, and storedSequence one that is stored or superseded by a stored one.
 	stateSequence, storedSequence atomic.Uint64
+	// stopSequence numbers the first state with the newest mute or pause.
+	stopSequence atomic.Uint64
 	// writeSemaphore orders writes of the state and protects the fields below.
 	writeSemaphore chan struct{}
 	retryTimer     clock.Timer
@@ -56,7 +58,7 @@ type storageOutput struct {
 	closeErr       error
 }
 
-func (o *storageOutput) initialize(session *Session, stored store.Session) {
+func (o *storageOutput) initialize(session *Session, stored writableStore) {
 	o.session, o.stored = session, stored
 	o.executor = transferio.NewExecutor(stored, o.openSource)
 	o.writeSemaphore = make(chan struct{}, 1)
@@ -67,6 +69,10 @@ func (o *storageOutput) initialize(session *Session, stored store.Session) {
 
 func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
 	s := o.session
+	if s.config.IsSFU {
+		// An SFU keeps no state, and finds every source by its transfer.
+		return s.config.OpenSource(id.String())
+	}
 	s.mutex.Lock()
 	outgoing := s.engine.FindOutgoingFile(id)
 	s.mutex.Unlock()
@@ -142,6 +148,10 @@ func (o *storageOutput) writeState(sequence uint64) error {
 	}
 	o.stopRetryLocked()
 	if err := o.stored.SaveState(*state); err != nil {
+		if o.stopSequence.Load() > o.storedSequence.Load() {
+			// The caller is told of err in any case.
+			_ = store.MarkStateStale(o.stored)
+		}
 		o.retryTimer = o.session.config.Clock.AfterFunc(stateRetryInterval, func() { go o.writeStateInBackground() })
 		return fmt.Errorf("client: save state: %w", err)
 	}

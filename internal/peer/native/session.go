@@ -5,11 +5,13 @@ package native
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/bitstream"
+	"github.com/galewright/galewright/internal/peer/call"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/platform/clock"
@@ -19,6 +21,8 @@ import (
 
 // Session is one instance of one peer. Its methods are safe for concurrent use.
 type Session struct {
+	// LocalTrack is the field peer's camera.
+	LocalTrack
 	config Config
 	role   wire.Role
 	// ctx ends when the engine stops; done is closed once everything is released.
@@ -34,8 +38,10 @@ type Session struct {
 
 	// mutex protects the fields below, and the outputs, which only the engine calls.
 	mutex  sync.Mutex
-	engine *engine.Engine
-	timer  clock.Timer
+	engine *call.Device
+	// leg is nil unless Config.IsSFU.
+	leg   *engine.Leg
+	timer clock.Timer
 	// timerDeadline is when timer fires, or clock.Never.
 	timerDeadline time.Duration
 	// uplinkCosts holds the costs that the application has set.
@@ -77,47 +83,63 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 	if role == wire.Role_EXPERT && config.Decoder == nil && !config.Video.Disabled {
 		return nil, fmt.Errorf("%w: an expert needs a Decoder unless Video.Disabled is set", engine.ErrInvalidConfig)
 	}
-	stored, err := config.Store.OpenSession(claims.SessionID, role)
-	if err != nil {
-		return nil, fmt.Errorf("client: open store: %w", err)
-	}
 	session.role = role
 	session.config.Logger = config.Logger.With("session", claims.SessionID, "role", claims.Role)
-	if err := session.start(startedAt, peerToken, stored); err != nil {
-		_ = stored.Close()
+	if err := session.start(startedAt, peerToken, claims.SessionID); err != nil {
 		return nil, err
 	}
 	return session, nil
 }
 
-func (s *Session) start(startedAt time.Duration, peerToken string, stored store.Session) error {
-	state, err := stored.LoadState()
-	if err != nil {
-		return fmt.Errorf("client: load state: %w", err)
+func (s *Session) start(startedAt time.Duration, peerToken, sessionID string) error {
+	var stored writableStore
+	stored, opened, err := s.openStore(sessionID)
+	pending := &pendingStore{cause: err}
+	if errors.Is(err, store.ErrUnreadable) {
+		s.config.Logger.Warn("the call starts without its store, and its files wait", "error", err)
+		stored = pending
+	} else if err != nil {
+		return err
 	}
 	s.sockets, s.paths = socketOutput{session: s}, pathOutput{session: s}
 	s.storage.initialize(s, stored)
-	s.application.session = s
-	storeID, startCount := stored.GetIdentity()
+	s.application.session, s.application.decoder.Decoders = s, Decoders{s.config.Decoder, s.config.ThumbnailDecoder}
+	s.LocalTrack = LocalTrack{session: s, codec: s.config.Video.Codec}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.engine, err = engine.New(startedAt, engine.Config{
-		Role: s.role, NodeURLs: s.config.URLs, Token: peerToken, State: state,
-		Instance: &wire.Instance{Id: wire.GenerateID(), StoreId: storeID, StartCount: startCount},
-		Video:    s.config.Video, Tuning: s.config.Tuning, MaxAudioDelay: s.config.MaxAudioDelay,
-		ClockOriginMs: time.Now().Add(-s.getTime()).UnixMilli(), FetchNodeURLs: s.fetchNodeURLs,
+	s.engine, err = call.New(startedAt, enableTickets(s, engine.Config{
+		Role: s.role, NodeURLs: s.config.URLs, Token: peerToken, State: opened.State, UnattendedChoices: s.config.UnattendedChoices,
+		MayLackChoices: store.IsStateStale(stored),
+		Instance: &wire.Instance{
+			Id: wire.GenerateID(), StoreId: opened.ID, StartCount: opened.StartCount, IsStoreUnknown: pending.cause != nil,
+			SwitchesLegs: !s.config.IsSFU && !s.config.Tuning.DisableSecondaryLegs,
+		},
+		Video: s.config.Video, Tuning: s.config.Tuning, MaxAudioDelay: s.config.MaxAudioDelay,
+		ClockOriginMs: time.Now().Add(-s.getTime()).UnixMilli(), FetchNodeURLs: s.fetchNodeURLs, TracksChanged: s.application.handleTracksChanged,
 		GetPossibleSleep: func() time.Duration { return clock.GetPossibleSleep(s.config.Clock) },
-	}, output{&s.sockets, &s.paths, &s.storage, &s.application})
+	}), output{&s.sockets, &s.paths, &s.storage, &s.application})
 	if err != nil {
+		_ = stored.Close()
 		return err
 	}
 	s.engine.SetMeteredFilesAllowed(s.config.AllowMeteredFiles)
+	if s.config.ThumbnailDecoder != nil {
+		s.engine.AnnounceFeatures(wire.FeatureThumbnail)
+	}
+	if s.config.IsSFU {
+		s.leg = engine.NewLeg(s.engine.Engine)
+	} else if s.config.Events.ParticipantAudioReceived != nil {
+		s.engine.AnnounceFeatures(wire.FeatureSpeakers)
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.startUplinksLocked(startedAt)
 	s.timer = s.config.Clock.AfterFunc(0, func() {
 		s.handleEvent(func(time.Duration) { s.timerDeadline = clock.Never })
 	})
+	if pending.cause != nil {
+		s.openStoreLater(sessionID, pending)
+	}
 	if checker, canCheck := stored.(store.ReplacementChecker); canCheck {
 		go s.watchReplacement(checker)
 	}
@@ -177,6 +199,7 @@ func (s *Session) handleEvent(event func(now time.Duration)) {
 // releaseResources runs once, after the engine has stopped.
 func (s *Session) releaseResources() {
 	s.timer.Stop()
+	s.sockets.farewell.Wait()
 	s.cancel()
 	s.mutex.Lock()
 	sessionEnded := s.engine.HasSessionEnded()

@@ -48,7 +48,12 @@ func (s *Session) SetMeteredFilesAllowed(allowed bool) {
 }
 
 func (s *Session) applyAction(action *wire.Action) error {
-	return s.changeDurably(func(now time.Duration) error { return s.engine.ApplyAction(now, action) })
+	return s.changeDurably(func(now time.Duration) error {
+		if action.Value && (action.Setting == wire.Setting_MUTE || action.Setting == wire.Setting_PAUSE_VIDEO) {
+			s.storage.stopSequence.Store(s.storage.stateSequence.Load() + 1)
+		}
+		return s.engine.ApplyAction(now, action)
+	})
 }
 
 // changeDurably runs change and waits until the state that it produced is stored.

@@ -3,6 +3,7 @@ package native
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/network"
@@ -17,9 +18,8 @@ func (s *Session) startUplinksLocked(now time.Duration) {
 		s.engine.SetUplinkCost(now, uplink, cost)
 	}
 	context.AfterFunc(s.ctx, s.config.Access.WatchUplinks(s.uplinksChanged))
-	if uplinks := s.config.Access.ListInternetUplinks(); len(uplinks) > 0 && uplinks[0].IsPreferredBackup {
-		s.applySystemCostsLocked(now, uplinks[:1])
-	}
+	s.applySystemCostsLocked(now, slices.DeleteFunc(s.config.Access.ListInternetUplinks(),
+		func(uplink network.Uplink) bool { return !uplink.IsPreferredBackup }))
 }
 
 // uplinksChanged updates the costs of open routes, since an uplink that loses the default route becomes a backup.

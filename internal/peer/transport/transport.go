@@ -39,6 +39,20 @@ type StreamOpener interface {
 	RequestStreams(uplink string)
 }
 
+// RendezvousOpener is optional for a Transport. Without it, a call heals only while a signaling node runs.
+type RendezvousOpener interface {
+	// OpenRendezvous connects to the relay with the turn: and turns: URLs urls, and returns without waiting for the network.
+	// receive owns its argument. It may be called from any goroutine and after Close, but not from inside a method of the link.
+	OpenRendezvous(urls []string, receive func(packet []byte)) RendezvousLink
+}
+
+// RendezvousLink carries opaque packets to one relay. Its methods must not block.
+type RendezvousLink interface {
+	// SendPacket sends unreliably, and owns packet. Until the link is connected, it keeps the newest packet.
+	SendPacket(packet []byte)
+	Close()
+}
+
 // RouteID identifies a route at one end of one path. It is not 0 and is never reused.
 type RouteID uint32
 

@@ -6,26 +6,38 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// backupHistory maps the name of each uplink that has been a backup to that of the uplink which the system then preferred.
+// backupHistory maps the name of each uplink that has been a backup to that of the uplink which was then the primary one.
 type backupHistory map[string]string
 
-// retainCosts takes a result of rankUplinks. It keeps the first uplink a backup if that has only
-// inherited the default route of one that is gone, because a phone can look like Ethernet or Wi-Fi.
+// retainCosts takes a result of rankUplinks. It keeps the primary uplink a backup if that has only
+// inherited the role of one that is gone, because a phone can look like Ethernet or Wi-Fi.
 func (h backupHistory) retainCosts(uplinks []Uplink) {
-	first := &uplinks[0]
-	if !first.HasDefaultRoute() {
+	primaryIndex := slices.IndexFunc(uplinks, func(u Uplink) bool {
+		return u.HasDefaultRoute() && (u.Cost == wire.CostUnmetered || u.IsPreferredBackup)
+	})
+	if primaryIndex < 0 {
 		return
 	}
-	for _, other := range uplinks[1:] {
-		if other.HasDefaultRoute() {
-			h[other.Name] = first.Name
+	primary := &uplinks[primaryIndex]
+	for index, other := range uplinks {
+		if index != primaryIndex && other.HasDefaultRoute() {
+			h[other.Name] = primary.Name
 		}
 	}
-	preferredName, wasBackup := h[first.Name]
-	if slices.ContainsFunc(uplinks, func(u Uplink) bool { return u.Name == preferredName && u.HasDefaultRoute() }) {
+	previousName, wasBackup := h[primary.Name]
+	if slices.ContainsFunc(uplinks, func(u Uplink) bool { return u.Name == previousName && u.HasDefaultRoute() }) {
 		// The system has changed the order.
-		delete(h, first.Name)
+		delete(h, primary.Name)
 	} else if wasBackup {
-		first.Cost, first.IsPreferredBackup = wire.CostBackup, true
+		primary.Cost, primary.IsPreferredBackup = wire.CostBackup, true
+	}
+}
+
+// preferBackupToModems keeps files off the modems when the primary uplink fails and another backup works.
+func preferBackupToModems(uplinks []Uplink) {
+	index := slices.IndexFunc(uplinks, func(u Uplink) bool { return u.Cost == wire.CostBackup && !u.usesModem })
+	hasModem := slices.ContainsFunc(uplinks, func(u Uplink) bool { return u.usesModem })
+	if index >= 0 && hasModem && !slices.ContainsFunc(uplinks, func(u Uplink) bool { return u.IsPreferredBackup }) {
+		uplinks[index].IsPreferredBackup = true
 	}
 }

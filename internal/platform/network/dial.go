@@ -8,7 +8,8 @@ import (
 )
 
 // DialTCP connects to address ("host:port"), through the proxy if one applies. It leaves by the uplink
-// that has the address local, in either address family. The zero local leaves the choice to the system.
+// that has the address local, in either address family, unless the system routes the destination into a tunnel.
+// The zero local leaves the choice to the system.
 func (a *Access) DialTCP(ctx context.Context, local netip.Addr, address string) (net.Conn, error) {
 	proxyURL, err := a.FindProxy(address)
 	if err != nil {
@@ -44,7 +45,9 @@ func (a *Access) DialWithoutProxy(ctx context.Context, local netip.Addr, address
 	var attempts []attempt[net.Conn]
 	for _, remote := range interleaveFamilies(remotes) {
 		source, isReachable := local, true
-		if isBound {
+		if uplink.IsDiverted(remote) {
+			source = netip.Addr{}
+		} else if isBound {
 			source, isReachable = uplink.SelectAddress(remote)
 		}
 		if isReachable {

@@ -2,6 +2,7 @@ package network
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -76,6 +77,40 @@ func TestPhoneWithTheDefaultRouteAtStartIsNotUnmetered(t *testing.T) {
 func TestFirstOfTwoModemsIsAPreferredBackup(t *testing.T) {
 	devices := []device{buildDevice("wwan0", "10.1.0.2/24", "0.0.0.0/0", 800), buildDevice("wwan1", "10.2.0.2/24", "0.0.0.0/0", 700)}
 	require.Equal(t, "wwan1 backup true, wwan0 backup false", formatCosts(rankUplinks(devices, nil)))
+}
+
+func TestModemIsABackupBesideAnyOtherUplink(t *testing.T) {
+	modem := buildDevice("wwan0", "10.1.0.2/24 2001:db8:1::2/64", "0.0.0.0/0", 700)
+	modem.routes = append(modem.routes, systemRoute{destination: netip.MustParsePrefix("::/0"), metric: 100})
+	wifi := buildDevice("wlan0", "10.5.0.2/24", "0.0.0.0/0", 600)
+	ethernet := buildDevice("eth0", "10.6.0.2/24", "0.0.0.0/0", 100)
+	ipv6WiFi := buildDevice("wlan0", "2001:db8:5::2/64", "::/0", 50)
+	// macOS keeps such tunnels for its own services.
+	linkLocalTunnel, uniqueLocalTunnel := buildDevice("utun0", "fe80::1/64", "::/0", 0), buildDevice("utun1", "fd00::1/64", "::/0", 0)
+	for name, test := range map[string]struct {
+		devices                  []device
+		defaultSources, expected string
+	}{
+		"lower IPv6 metric": {[]device{modem, wifi}, "10.5.0.2 2001:db8:1::2", "wlan0 unmetered false, wwan0 backup false"},
+		"only IPv4 route":   {[]device{modem, ipv6WiFi}, "10.1.0.2 2001:db8:5::2", "wwan0 backup false, wlan0 unmetered false"},
+		"two other uplinks": {
+			[]device{modem, wifi, ethernet}, "10.6.0.2", "eth0 unmetered false, wlan0 backup true, wwan0 backup false",
+		},
+		"idle tunnels": {[]device{linkLocalTunnel, uniqueLocalTunnel, modem}, "10.1.0.2", "wwan0 backup true, utun1 backup false"},
+	} {
+		uplinks := rankUplinks(test.devices, parseAddresses(test.defaultSources))
+		preferBackupToModems(uplinks)
+		require.Equal(t, test.expected, formatCosts(uplinks), name)
+	}
+}
+
+func TestMetricsOfDifferentFamiliesAreNotCompared(t *testing.T) {
+	phone := buildDevice("usb0", "10.1.0.2/24 2001:db8:1::2/64", "0.0.0.0/0", 700)
+	phone.routes = append(phone.routes, systemRoute{destination: netip.MustParsePrefix("::/0"), metric: 100})
+	devices := []device{phone, buildDevice("wlan0", "10.5.0.2/24", "0.0.0.0/0", 600)}
+	for _, defaultSources := range []string{"10.5.0.2 2001:db8:1::2", ""} {
+		require.Equal(t, "wlan0 unmetered false, usb0 backup false", formatCosts(rankUplinks(devices, parseAddresses(defaultSources))))
+	}
 }
 
 // formatCosts lists the name, Cost and IsPreferredBackup of each uplink that has a default route.

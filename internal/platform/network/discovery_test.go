@@ -46,10 +46,10 @@ func TestUplinksAreRankedByRoutes(t *testing.T) {
 			"docker0 [172.17.0.1] unmetered [172.17.0.0/16]",
 		}},
 		"policy rule": {[]device{wifi, modem}, "10.1.0.2", []string{
-			"wwan0 [10.1.0.2] unmetered []", "wlan0 [10.5.0.2 2001:db8::1] backup []",
+			"wwan0 [10.1.0.2] backup []", "wlan0 [10.5.0.2 2001:db8::1] unmetered []",
 		}},
 		"full VPN": {[]device{modem, tunnel}, "10.8.0.2", []string{
-			"tun0 [10.8.0.2] unmetered []", "wwan0 [10.1.0.2] unmetered [10.1.0.0/24]",
+			"tun0 [10.8.0.2] backup []", "wwan0 [10.1.0.2] backup [10.1.0.0/24]",
 		}},
 		"split VPN": {[]device{buildDevice("tun0", "10.8.0.2/32", "10.9.0.0/16", 0)}, "", []string{
 			"tun0 [10.8.0.2] unmetered [10.8.0.2/32 10.9.0.0/16]",
@@ -65,7 +65,7 @@ func TestUplinksAreRankedByRoutes(t *testing.T) {
 }
 
 func TestBridgeReachesOnlyItsPrefixes(t *testing.T) {
-	bridge := buildDevice("docker0", "172.17.0.1/16", "172.17.0.0/16", 0).buildUplink(nil)
+	bridge := rankUplinks([]device{buildDevice("docker0", "172.17.0.1/16", "172.17.0.0/16", 0)}, nil)[0]
 	for remote, expected := range map[string]bool{"172.17.0.9": true, "203.0.113.1": false, "2001:db8::1": false} {
 		_, isReachable := bridge.SelectAddress(netip.MustParseAddr(remote))
 		require.Equal(t, expected, isReachable, remote)
@@ -80,7 +80,7 @@ func BenchmarkListUplinks(b *testing.B) {
 	})
 	b.Run("uncached", func(b *testing.B) {
 		for b.Loop() {
-			rankUplinks(listDevices(), listDefaultSources())
+			rankUplinks(listDevices(), ListDefaultSources())
 		}
 	})
 }

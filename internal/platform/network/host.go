@@ -16,6 +16,9 @@ import (
 // about 300 ms of a 100 Mbit/s transfer; the kernel may grant less.
 const socketBufferSize = 4 << 20
 
+// serverDatagramSize exceeds the MTU of the Internet.
+const serverDatagramSize = 2048
+
 // Host is the [Network] of the operating system. The zero value uses every interface.
 type Host struct {
 	// Interfaces, if not empty, replaces interface discovery with one uplink for each address.
@@ -24,6 +27,8 @@ type Host struct {
 	GetUplinks func() ([]Uplink, error)
 	// BindSocket, if not nil, replaces the call that ties a new socket to the interface with the address local.
 	BindSocket func(descriptor uintptr, local netip.Addr) error
+	// IsServer suits a process with thousands of sockets. Each is a [Batcher] on Linux, and truncates what exceeds serverDatagramSize.
+	IsServer bool
 
 	// cache, if not nil, replaces systemCache.
 	cache *stateCache
@@ -43,9 +48,11 @@ func (h Host) ListUplinks() ([]Uplink, error) {
 	}
 }
 
+func (h Host) usesDiscovery() bool { return h.GetUplinks == nil && len(h.Interfaces) == 0 }
+
 // waitForDiscovery returns once ListUplinks has a current result, however long the system's reading takes.
 func (h Host) waitForDiscovery() {
-	if h.GetUplinks == nil && len(h.Interfaces) == 0 {
+	if h.usesDiscovery() {
 		h.getCache().getState()
 	}
 }
@@ -60,49 +67,39 @@ func (h Host) ListInterfaces() ([]netip.Addr, error) {
 	return addresses, err
 }
 
-// bindToUplink makes the packets of socket leave by the interface that has the address local.
-// A bound address alone does not: with two default routes, Linux and macOS still take the first.
-func (h Host) bindToUplink(socket syscall.RawConn, local netip.Addr, uplinkName string) (err error) {
-	if !local.IsGlobalUnicast() {
-		return nil
+// selectDialBinding leaves the source to the system if the uplink of local must not send to remote, which may be unknown.
+func (h Host) selectDialBinding(ctx context.Context, local, remote netip.Addr) socketBinding {
+	if remote.IsValid() {
+		local = h.selectSource(local, remote)
 	}
-	controlErr := socket.Control(func(descriptor uintptr) {
-		if h.BindSocket != nil {
-			err = h.BindSocket(descriptor, local)
-		} else if device, found := h.findBoundDevice(local, uplinkName); found {
-			// If the system refuses, the socket still works on the first uplink and under source routing.
-			_ = bindToDevice(descriptor, device, local)
-		}
-	})
-	return errors.Join(controlErr, err)
+	if binding := h.selectBinding(local, getUplinkName(ctx)); !binding.isDiverted(remote) {
+		return binding
+	}
+	return socketBinding{}
 }
 
-// findBoundDevice skips devices without a default route, which the routing table selects by itself.
-// Among several devices with the address local, it prefers the one called name.
-func (h Host) findBoundDevice(local netip.Addr, name string) (selected net.Interface, found bool) {
-	if local.IsGlobalUnicast() {
-		for _, device := range h.getCache().getStatePromptly().devices {
-			if device.hasAddress(local) && device.hasDefaultRoute() && (!found || device.Name == name) {
-				selected, found = device.Interface, true
-			}
-		}
-	}
-	return selected, found
-}
-
-// DialTCP implements [Dialer].
+// DialTCP implements [Dialer]. A connection to a destination in a tunnel uses that tunnel, whatever local is.
 func (h Host) DialTCP(ctx context.Context, local netip.Addr, address string) (net.Conn, error) {
-	if remote, err := netip.ParseAddrPort(address); err == nil {
-		local = h.selectSource(local, remote.Addr())
-	}
+	remote, _ := netip.ParseAddrPort(address)
+	binding := h.selectDialBinding(ctx, local, remote.Addr())
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-		return errors.Join(limitPacketSize(socket, GetTCPPacketSize(ctx)),
-			h.bindToUplink(socket, local, getUplinkName(ctx)))
+		return errors.Join(limitPacketSize(socket, GetTCPPacketSize(ctx)), binding.applyToSocket(socket))
 	}}
-	if local.IsValid() {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
+	if binding.local.IsValid() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(binding.local, 0))
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	if binding.guard == nil {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+	isDiverted := func() bool { return binding.isDiverted(remote.Addr()) }
+	dialContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go watchDiversion(dialContext, isDiverted, cancel)
+	conn, err := dialer.DialContext(dialContext, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return newGuardedConn(conn, isDiverted), nil
 }
 
 func (h Host) dialResolver(
@@ -111,12 +108,11 @@ func (h Host) dialResolver(
 	if protocol == "tcp" {
 		return h.DialTCP(ctx, local, server.String())
 	}
-	local = h.selectSource(local, server.Addr())
+	// The resolver sends one query on each UDP socket, at once.
+	binding := h.selectDialBinding(ctx, local, server.Addr())
 	dialer := net.Dialer{
-		LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0)),
-		Control: func(_, _ string, socket syscall.RawConn) error {
-			return h.bindToUplink(socket, local, getUplinkName(ctx))
-		},
+		LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(binding.local, 0)),
+		Control:   func(_, _ string, socket syscall.RawConn) error { return binding.applyToSocket(socket) },
 	}
 	return dialer.DialContext(ctx, protocol, server.String())
 }
@@ -163,8 +159,9 @@ func (h Host) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
 }
 
 func (h Host) listenOnUplink(uplinkName string, local netip.Addr, receive Receiver) (Socket, error) {
+	binding := h.selectBinding(local, uplinkName)
 	config := net.ListenConfig{
-		Control: func(_, _ string, socket syscall.RawConn) error { return h.bindToUplink(socket, local, uplinkName) },
+		Control: func(_, _ string, socket syscall.RawConn) error { return binding.applyToSocket(socket) },
 	}
 	address := net.UDPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
 	packetConn, err := config.ListenPacket(context.Background(), "udp", address.String())
@@ -175,20 +172,21 @@ func (h Host) listenOnUplink(uplinkName string, local netip.Addr, receive Receiv
 	// The default buffers still work, with more loss in bursts.
 	_ = conn.SetReadBuffer(socketBufferSize)
 	_ = conn.SetWriteBuffer(socketBufferSize)
-	_, isBound := h.findBoundDevice(local, uplinkName)
-	socket := hostSocket{conn: conn, isBound: isBound}
-	go socket.readPackets(receive)
+	socket := &hostSocket{conn: conn, binding: binding}
+	if h.IsServer {
+		go socket.readPackets(make([]byte, serverDatagramSize), receive)
+		return newBatchingSocket(socket), nil
+	}
+	go socket.readPackets(make([]byte, math.MaxUint16), receive)
 	return socket, nil
 }
 
 type hostSocket struct {
-	conn *net.UDPConn
-	// isBound is true if every packet leaves by one device, even one for a loopback address.
-	isBound bool
+	conn    *net.UDPConn
+	binding socketBinding
 }
 
-func (s hostSocket) readPackets(receive Receiver) {
-	buffer := make([]byte, math.MaxUint16)
+func (s *hostSocket) readPackets(buffer []byte, receive Receiver) {
 	for {
 		length, source, err := s.conn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
@@ -201,19 +199,30 @@ func (s hostSocket) readPackets(receive Receiver) {
 	}
 }
 
-func (s hostSocket) WriteTo(packet []byte, destination netip.AddrPort) error {
-	if s.isBound && destination.Addr().IsLoopback() {
+func (s *hostSocket) checkDestination(destination netip.AddrPort) error {
+	// A bound socket would send even a packet for a loopback address through its device.
+	if destination.Addr().IsLoopback() && s.binding.isBound() {
 		return syscall.ENETUNREACH
+	}
+	if s.binding.isDiverted(destination.Addr()) {
+		return ErrTunnelBypass
+	}
+	return nil
+}
+
+func (s *hostSocket) WriteTo(packet []byte, destination netip.AddrPort) error {
+	if err := s.checkDestination(destination); err != nil {
+		return err
 	}
 	_, err := s.conn.WriteToUDPAddrPort(packet, destination)
 	return err
 }
 
-func (s hostSocket) LocalAddr() netip.AddrPort {
+func (s *hostSocket) LocalAddr() netip.AddrPort {
 	return unmapAddress(s.conn.LocalAddr().(*net.UDPAddr).AddrPort())
 }
 
-func (s hostSocket) Close() error { return s.conn.Close() }
+func (s *hostSocket) Close() error { return s.conn.Close() }
 
 func unmapAddress(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())

@@ -18,6 +18,8 @@ func (a *Access) appendNAT64Addresses(ctx context.Context, addresses []netip.Add
 		return addresses
 	}
 	uplinks := a.ListInternetUplinks()
+	// A translator would carry the packets around a tunnel to the IPv4 address.
+	uplinks = slices.DeleteFunc(uplinks, func(uplink Uplink) bool { return slices.ContainsFunc(addresses, uplink.IsDiverted) })
 	uplinkCount := len(uplinks)
 	hasIPv4 := func(uplink Uplink) bool { return slices.ContainsFunc(uplink.Addresses, netip.Addr.Is4) }
 	ipv6OnlyCount := len(slices.DeleteFunc(uplinks, hasIPv4))

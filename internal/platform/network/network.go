@@ -61,3 +61,10 @@ type Socket = interface {
 	LocalAddr() netip.AddrPort
 	Close() error
 }
+
+// Batcher is a [Socket] that can send the datagrams between StartBatch and FinishBatch, in order, with fewer system calls.
+type Batcher interface {
+	StartBatch()
+	// FinishBatch returns the result of the last write.
+	FinishBatch() error
+}

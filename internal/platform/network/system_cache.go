@@ -15,15 +15,30 @@ const (
 	maxWatchedStateAge = 10 * uplinkPollInterval
 )
 
-var systemCache = &stateCache{readState: newSystemReader()}
+var systemCache = newSystemCache()
+
+func newSystemCache() *stateCache {
+	cache := &stateCache{}
+	cache.guard = &routeGuard{
+		listDevices:    cache.listLatestDevices,
+		requestReading: func() { cache.refreshIfOutdated() },
+		lookupRoute:    lookupRoute,
+	}
+	cache.readState = newSystemReader(cache.guard)
+	return cache
+}
 
 // newSystemReader returns a function whose calls must not overlap.
-func newSystemReader() func() systemState {
+func newSystemReader(guard *routeGuard) func() systemState {
 	backups := backupHistory{}
 	return func() systemState {
 		devices := listDevices()
-		uplinks := rankUplinks(devices, listDefaultSources())
+		uplinks := rankUplinks(devices, ListDefaultSources())
 		backups.retainCosts(uplinks)
+		preferBackupToModems(uplinks)
+		for index := range uplinks {
+			uplinks[index].guard = guard
+		}
 		return systemState{devices, uplinks, time.Now()}
 	}
 }
@@ -31,6 +46,8 @@ func newSystemReader() func() systemState {
 // stateCache calls readState on a goroutine of its own, one call at a time.
 type stateCache struct {
 	readState func() systemState
+	// guard judges routes by the devices of the latest state.
+	guard *routeGuard
 
 	mutex sync.Mutex // protects the fields below
 	state systemState
@@ -61,6 +78,12 @@ func (c *stateCache) refreshIfOutdated() (systemState, *pendingReading) {
 		}()
 	}
 	return c.state, c.pending
+}
+
+func (c *stateCache) listLatestDevices() []device {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.state.devices
 }
 
 // getState returns a state that is at most discoveryLifetime old.

@@ -15,7 +15,7 @@ func bindToDevice(descriptor uintptr, device net.Interface, local netip.Addr) er
 	return syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_IPV6, syscall.IPV6_BOUND_IF, device.Index)
 }
 
-func isWWANDevice(net.Interface) bool { return false }
+func isWWANDevice(device) bool { return false }
 
 // listRoutes includes the default routes that are scoped to one interface. Routes have no metric here.
 func listRoutes() ([]systemRoute, error) {

@@ -2,13 +2,12 @@ package network
 
 import (
 	"encoding/binary"
-	"io/fs"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
-	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // bindToDevice needs no privilege since Linux 5.7.
@@ -16,32 +15,57 @@ func bindToDevice(descriptor uintptr, device net.Interface, _ netip.Addr) error 
 	return syscall.BindToDevice(int(descriptor), device.Name)
 }
 
-func isWWANDevice(device net.Interface) bool {
-	return hasWWANProperties(os.DirFS("/sys/class/net/" + device.Name))
+// adapterKinds are the kinds of virtual devices that pass their frames on unchanged. Hardware has no kind.
+var adapterKinds = []string{
+	"", "veth", "netkit", "bridge", "openvswitch", "bond", "team", "vlan", "macvlan", "macvtap", "ipvlan", "ipvtap",
+	"macsec", "dsa", "ipoib", "rmnet", "wwan",
 }
 
-// hasWWANProperties reads the sysfs directory of an interface. Tethered Android phones and iPhones have their own drivers.
-func hasWWANProperties(directory fs.FS) bool {
-	// A missing file has no properties.
-	ofInterface, _ := fs.ReadFile(directory, "uevent")
-	ofDevice, _ := fs.ReadFile(directory, "device/uevent")
-	return slices.ContainsFunc(strings.Fields(string(ofInterface)+string(ofDevice)), func(property string) bool {
-		return property == "DEVTYPE=wwan" || property == "DRIVER=rndis_host" || property == "DRIVER=ipheth"
-	})
+// readLinkTypes returns the type of each device by its index.
+func readLinkTypes([]net.Interface) map[int]linkType {
+	// Without the listing there are no devices either.
+	messages, _ := dumpTable(syscall.RTM_GETLINK, syscall.RTM_NEWLINK)
+	links := map[int]linkType{}
+	for _, message := range messages {
+		// A struct ifinfomsg has its device index at offset 4.
+		index := int(binary.NativeEndian.Uint32(message.Data[4:]))
+		if kind := parseLinkKind(&message); kind == "tun" {
+			links[index] = linkUserSpace
+		} else if !slices.Contains(adapterKinds, kind) {
+			links[index] = linkTunnel
+		}
+	}
+	return links
 }
 
-// listRoutes reads every routing table, since policy routing keeps default routes outside the main one.
-func listRoutes() ([]systemRoute, error) {
-	dump, err := syscall.NetlinkRIB(syscall.RTM_GETROUTE, syscall.AF_UNSPEC)
+// parseLinkKind returns IFLA_INFO_KIND, which is the first attribute in IFLA_LINKINFO if the device has it.
+func parseLinkKind(message *syscall.NetlinkMessage) string {
+	attributes, _ := syscall.ParseNetlinkRouteAttr(message)
+	for _, attribute := range attributes {
+		nested := attribute.Value
+		if attribute.Attr.Type&^unix.NLA_F_NESTED == syscall.IFLA_LINKINFO &&
+			len(nested) >= syscall.SizeofRtAttr && binary.NativeEndian.Uint16(nested[2:]) == unix.IFLA_INFO_KIND {
+			return unix.ByteSliceToString(nested[syscall.SizeofRtAttr:])
+		}
+	}
+	return ""
+}
+
+func dumpTable(requestType int, entryType uint16) ([]syscall.NetlinkMessage, error) {
+	dump, err := syscall.NetlinkRIB(requestType, syscall.AF_UNSPEC)
 	if err != nil {
 		return nil, err
 	}
 	messages, err := syscall.ParseNetlinkMessage(dump)
+	return slices.DeleteFunc(messages, func(message syscall.NetlinkMessage) bool { return message.Header.Type != entryType }), err
+}
+
+// listRoutes reads every routing table, since policy routing keeps default routes outside the main one.
+func listRoutes() ([]systemRoute, error) {
+	messages, err := dumpTable(syscall.RTM_GETROUTE, syscall.RTM_NEWROUTE)
 	var routes []systemRoute
 	for _, message := range messages {
-		if message.Header.Type == syscall.RTM_NEWROUTE {
-			routes = append(routes, parseRoutes(&message)...)
-		}
+		routes = append(routes, parseRoutes(&message)...)
 	}
 	return routes, err
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -18,7 +17,10 @@ func TestModemsAndTetheredPhonesAreRecognizedInSysfs(t *testing.T) {
 		{"DEVTYPE=wwan\n", "qmi_wwan", true},
 		{"", "rndis_host", true},
 		{"", "ipheth", true},
+		{"DEVTYPE=bluetooth\n", "", true},
 		{"", "r8152", false},
+		{"", "cdc_ncm\nPRODUCT=4e8/6863/c00", true},
+		{"", "cdc_ncm\nPRODUCT=b95/1790/200", false},
 		{"DEVTYPE=wlan\n", "iwlwifi", false},
 	} {
 		directory := fstest.MapFS{
@@ -31,7 +33,6 @@ func TestModemsAndTetheredPhonesAreRecognizedInSysfs(t *testing.T) {
 
 // A recent Android phone assigns a random subnet, and tethers with the driver of many Ethernet adapters.
 func TestAndroidPhoneWithAGenericDriverIsNotUnmetered(t *testing.T) {
-	knownissue.ExpectFailure(t, "the phone counts as unmetered")
 	phone := buildDevice("usb0", "192.168.117.23/24", "0.0.0.0/0", 100)
 	phone.isWWAN = hasWWANProperties(fstest.MapFS{
 		"uevent":        {Data: []byte("INTERFACE=usb0\nIFINDEX=4\n")},

@@ -12,4 +12,4 @@ func bindToDevice(uintptr, net.Interface, netip.Addr) error { return errors.ErrU
 
 func listRoutes() ([]systemRoute, error) { return nil, errors.ErrUnsupported }
 
-func isWWANDevice(net.Interface) bool { return false }
+func isWWANDevice(device) bool { return false }

@@ -3,6 +3,7 @@ package network
 import (
 	"net"
 	"net/netip"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/windows"
@@ -11,11 +12,36 @@ import (
 // bindToDevice has nothing to do: under the strong host model of Windows, the bound address selects the interface.
 func bindToDevice(uintptr, net.Interface, netip.Addr) error { return nil }
 
-func isWWANDevice(device net.Interface) bool {
-	// The IANA interface types wwanPP and wwanPP2.
+// hasWWANType reports whether interfaceType is one of the IANA types wwanPP and wwanPP2.
+func hasWWANType(interfaceType uint32) bool {
 	const type3GPP, type3GPP2 = 243, 244
-	row := windows.MibIfRow{Index: uint32(device.Index)}
-	return windows.GetIfEntry(&row) == nil && (row.Type == type3GPP || row.Type == type3GPP2) || hasMeteredHint(device)
+	return interfaceType == type3GPP || interfaceType == type3GPP2
+}
+
+func isWWANDevice(d device) bool {
+	row := windows.MibIfRow{Index: uint32(d.Index)}
+	return windows.GetIfEntry(&row) == nil && hasWWANType(row.Type) || hasMeteredHint(d.Interface)
+}
+
+// readLinkTypes returns the type of each device by its index. The adapters of many VPNs
+// claim the type of Ethernet, so every adapter without hardware counts as a tunnel.
+func readLinkTypes(interfaces []net.Interface) map[int]linkType {
+	// The bits HardwareInterface and ConnectorPresent of InterfaceAndOperStatusFlags.
+	const hardwareFlags = 1<<0 | 1<<2
+	links := map[int]linkType{}
+	for _, systemInterface := range interfaces {
+		row := windows.MibIfRow2{InterfaceIndex: uint32(systemInterface.Index)}
+		if windows.GetIfEntry2Ex(windows.MibIfEntryNormal, &row) != nil {
+			links[systemInterface.Index] = linkTunnel
+			continue
+		}
+		isVirtualSwitch := strings.HasPrefix(windows.UTF16ToString(row.Description[:]), "Hyper-V Virtual Ethernet")
+		isAdapter := row.InterfaceAndOperStatusFlags&hardwareFlags == hardwareFlags || hasWWANType(row.Type)
+		if !isAdapter && !isVirtualSwitch && row.Type != windows.IF_TYPE_SOFTWARE_LOOPBACK {
+			links[systemInterface.Index] = linkTunnel
+		}
+	}
+	return links
 }
 
 // connectivityHintProcedure exists since Windows 10, version 2004.
@@ -51,10 +77,19 @@ func listRoutes() ([]systemRoute, error) {
 			deviceIndex: int(row.InterfaceIndex),
 			destination: netip.PrefixFrom(convertAddress(&destination.Prefix), int(destination.PrefixLength)),
 			gateway:     convertAddress(&row.NextHop),
-			metric:      row.Metric,
+			metric:      row.Metric + readInterfaceMetric(&row),
 		})
 	}
 	return routes, nil
+}
+
+// readInterfaceMetric returns the metric of the interface of a default route, which Windows adds to that of the route.
+func readInterfaceMetric(route *windows.MibIpForwardRow2) uint32 {
+	row := windows.MibIpInterfaceRow{Family: route.DestinationPrefix.Prefix.Family, InterfaceIndex: route.InterfaceIndex}
+	if route.DestinationPrefix.PrefixLength > 1 || windows.GetIpInterfaceEntry(&row) != nil {
+		return 0
+	}
+	return row.Metric
 }
 
 func convertAddress(address *windows.RawSockaddrInet) netip.Addr {

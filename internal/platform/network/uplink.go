@@ -14,7 +14,7 @@ type Uplink struct {
 	// Addresses holds at most one address of each family.
 	Addresses []netip.Addr
 	Cost      wire.UplinkCost
-	// IsPreferredBackup is true for a backup through which the system itself sends. It precedes the other backups.
+	// IsPreferredBackup is true for at most one backup, which precedes the others.
 	IsPreferredBackup bool
 	// Prefixes is empty if the uplink has a default route. Otherwise it holds the only
 	// destinations that the uplink reaches, as for a container bridge, a split VPN or loopback.
@@ -23,6 +23,10 @@ type Uplink struct {
 	Resolvers []netip.Addr
 	// deviceIndex is the system's index of a discovered interface, or 0.
 	deviceIndex int
+	// usesModem is true for a discovered modem, and for a tunnel over one.
+	usesModem bool
+	// guard is nil unless the interface was discovered.
+	guard *routeGuard
 }
 
 type uplinkNameKey struct{}
@@ -51,7 +55,7 @@ func (u Uplink) HasDefaultRoute() bool { return len(u.Prefixes) == 0 }
 // SelectAddress returns the address from which the uplink sends to remote, or false if it has no route to remote.
 func (u Uplink) SelectAddress(remote netip.Addr) (netip.Addr, bool) {
 	containsRemote := func(prefix netip.Prefix) bool { return prefix.Contains(remote) }
-	if u.HasDefaultRoute() || slices.ContainsFunc(u.Prefixes, containsRemote) {
+	if (u.HasDefaultRoute() || slices.ContainsFunc(u.Prefixes, containsRemote)) && !u.IsDiverted(remote) {
 		for _, local := range u.Addresses {
 			if local.Is4() == remote.Is4() {
 				return local, true
@@ -60,6 +64,9 @@ func (u Uplink) SelectAddress(remote netip.Addr) (netip.Addr, bool) {
 	}
 	return netip.Addr{}, false
 }
+
+// IsDiverted reports whether the system now routes remote through a tunnel or private link that this uplink must not bypass.
+func (u Uplink) IsDiverted(remote netip.Addr) bool { return u.guard.isDiverted(u.deviceIndex, remote) }
 
 // IsSameDevice is false for an interface that was created again under its name, which invalidates its sockets.
 func (u Uplink) IsSameDevice(other Uplink) bool {

@@ -9,15 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/testsupport"
+	"github.com/galewright/galewright/internal/peer/storage/directorybucket"
 	"github.com/galewright/galewright/internal/server/admin"
 	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
 func TestEveryOperationMatchesTheOpenAPIFile(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 4, admin.Config{})
+	bucket, err := directorybucket.Open(t.TempDir())
+	require.NoError(t, err)
+	f := startFixture(t, 4, admin.Config{}, func(node *signaling.Config) { node.Storage.Bucket = bucket })
 	relayURL, client := f.startRelay("relay-1"), newValidatingClient(t, f.adminURLs[1])
 	checkCreationAndTokens(t, f, client)
 	checkSessionHistory(t, f, client)
@@ -26,6 +30,8 @@ func TestEveryOperationMatchesTheOpenAPIFile(t *testing.T) {
 	checkDrain(t, client, relayURL)
 	checkNodeDrain(t, f, client)
 	checkShardBackup(t, client)
+	checkFiles(t, client, bucket)
+	checkCalls(t, f, client)
 	checkMembership(t, client)
 	require.Empty(t, client.untestedOperations)
 }

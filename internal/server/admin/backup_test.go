@@ -101,3 +101,12 @@ func TestRestoreRefusesDamagedBackupAndUnsuitableCluster(t *testing.T) {
 	require.ErrorContains(t, target.restoreBackup(damaged), "damaged")
 	require.NoError(t, target.restoreBackup(backup), "the damaged backup must have changed nothing")
 }
+
+// A scheduled backup can run between the start of the new cluster and the restore.
+func TestRestoreRefusesABackupOfTheNewClusterItself(t *testing.T) {
+	t.Parallel()
+	source, target := startFixture(t, 1, admin.Config{}), startFixture(t, 1, admin.Config{})
+	source.changeSessions(0, 1, source.GetNode(1).CreateSession)
+	require.ErrorContains(t, target.restoreBackup(target.takeBackup()), "restore an earlier, dated file")
+	require.NoError(t, target.restoreBackup(source.takeBackup()))
+}

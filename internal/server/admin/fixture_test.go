@@ -12,6 +12,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/registrytest"
 	"github.com/galewright/galewright/internal/harness/signalingtest"
 	"github.com/galewright/galewright/internal/harness/testsupport"
+	"github.com/galewright/galewright/internal/peer/storage/objectstore"
 	"github.com/galewright/galewright/internal/server/admin"
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/mesh"
@@ -36,6 +37,10 @@ type fixture struct {
 	servers   map[mesh.NodeID]*admin.Server
 	// controlAddresses are the signaling nodes' listeners for relays.
 	controlAddresses []string
+	// sfuAddresses are those for SFUs.
+	sfuAddresses []string
+	// bucket is the storage of all nodes, or nil.
+	bucket objectstore.Bucket
 }
 
 func startFixture(t testing.TB, nodeCount int, config admin.Config, options ...func(*signaling.Config)) *fixture {
@@ -43,6 +48,8 @@ func startFixture(t testing.TB, nodeCount int, config admin.Config, options ...f
 	f.Cluster = signalingtest.StartWith(t, func(node signaling.Config) (*signaling.Node, error) {
 		f.servers[node.ID], f.adminURLs[node.ID] = f.newServer(config)
 		f.controlAddresses = append(f.controlAddresses, node.RelayListener.Addr().String())
+		node.SFUListener, f.bucket = testsupport.Listen(t), node.Storage.Bucket
+		f.sfuAddresses = append(f.sfuAddresses, node.SFUListener.Addr().String())
 		return f.servers[node.ID].StartSignaling(node)
 	}, nodeCount, options...)
 	return f

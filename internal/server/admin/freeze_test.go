@@ -66,7 +66,7 @@ func TestFreezeReachesAPIWebhookAndHistogram(t *testing.T) {
 	freeze := callOperation[api.FreezeList](client, "GET /v1/sessions/s/freezes", "", 200).Freezes[0]
 	require.WithinDuration(t, startedAt, freeze.StartedAt, 10*time.Second)
 	require.Equal(t, api.Freeze{
-		StartedAt: freeze.StartedAt, DurationMs: 21300, Cause: "video_stalled", Outcome: "recovered",
+		ID: 1, StartedAt: freeze.StartedAt, DurationMs: 21300, Cause: "video_stalled", Outcome: "recovered",
 		Source: "field_offline", EndedBy: "other_route",
 		Explanation: "The technician was offline. The call moved to another route.",
 		RouteBefore: api.FreezeRoute{PathKind: "direct", FieldUplink: "wwan0", ExpertUplink: "eth0"},

@@ -40,7 +40,7 @@ func TestDashboardAndAlertsNameOnlyExistingSeries(t *testing.T) {
 	}
 	f := startFixture(t, 1, config)
 	var exposition string
-	for _, url := range []string{f.adminURLs[1], f.startRelay("relay-1")} {
+	for _, url := range []string{f.adminURLs[1], f.startRelay("relay-1"), f.startSFU("sfu-1")} {
 		body := sendRequest(t, "GET", url+"/metrics", "", "").body
 		problems, err := promlint.New(strings.NewReader(body)).Lint()
 		require.NoError(t, err)

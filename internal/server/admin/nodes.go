@@ -11,6 +11,7 @@ import (
 	"github.com/galewright/galewright/internal/server/admin/metrics"
 	"github.com/galewright/galewright/internal/server/admin/webhook"
 	"github.com/galewright/galewright/internal/server/relay"
+	"github.com/galewright/galewright/internal/server/sfu"
 	"github.com/galewright/galewright/internal/server/signaling"
 )
 
@@ -82,6 +83,26 @@ func (s *Server) StartRelay(config relay.Config) (*relay.Server, error) {
 			return errors.New("the relay is draining")
 		case stats.ControlConnections == 0:
 			return errors.New("the relay has no control connection to a signaling node")
+		}
+		return server.CheckReachability()
+	})
+	return server, nil
+}
+
+// StartSFU calls [sfu.Start] and serves the SFU, which the caller must close.
+func (s *Server) StartSFU(config sfu.Config) (*sfu.Server, error) {
+	s.acceptConnections()
+	server, err := sfu.Start(config)
+	if err != nil {
+		return nil, err
+	}
+	s.collectors.MustRegister(metrics.NewSFUCollector(server))
+	s.startServing(func() error {
+		switch stats := server.GetStats(); {
+		case stats.IsDraining:
+			return errors.New("the SFU is draining")
+		case stats.ControlConnectionCount == 0:
+			return errors.New("the SFU has no control connection to a signaling node")
 		}
 		return nil
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/catalog"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -104,6 +105,8 @@ func TestSchemasHaveExactlyTheFieldsOfTheGoTypes(t *testing.T) {
 		api.Attempt{}, api.Transfer{}, api.Cluster{}, api.SignalingNode{}, api.Shard{}, api.Relay{}, api.History{},
 		api.Sample{}, api.Event{}, api.EventData{},
 		api.Freeze{}, api.FreezeRoute{}, api.FreezeSummary{}, api.FreezeMinute{}, api.FreezeGroup{}, api.ShardBackup{},
+		api.FreezeFigures{}, api.FrozenCall{}, api.CallRecord{}, api.CallPage{}, api.Participant{}, api.NewParticipant{}, api.Invitations{}, api.SFU{},
+		api.StoredFile{}, catalog.Sender{}, api.FilePage{}, api.FileDeletion{},
 	} {
 		goType, fields := reflect.TypeOf(value), map[string]bool{}
 		for _, field := range reflect.VisibleFields(goType) {

@@ -18,10 +18,14 @@ const (
 type bucket struct {
 	interval  time.Duration // between two tokens
 	nextToken time.Time
+	// emptyUntil precedes the first token by getInterval, which is unknown until withheldCount is set.
+	emptyUntil time.Time
 	// releases is a ring with one slot per grant that a second may hold. Each slot
 	// has the time at which its grant leaves the window; oldest indexes the earliest.
 	releases []time.Time
 	oldest   int
+	// withheldCount grants of each second belong to relays.
+	withheldCount int
 }
 
 // newBucket returns an empty bucket that also owes one burst: the predecessor
@@ -32,21 +36,30 @@ func newBucket(ratePerSecond float64, now time.Time) bucket {
 		interval = time.Second/time.Duration(ratePerSecond) + 1
 	}
 	return bucket{
-		interval:  interval,
-		nextToken: now.Add(maxBurst + windowMargin + interval),
-		releases:  make([]time.Time, max(1, int(ratePerSecond))),
+		interval:   interval,
+		emptyUntil: now.Add(maxBurst + windowMargin),
+		releases:   make([]time.Time, max(1, int(ratePerSecond))),
 	}
 }
 
+func (b *bucket) getTokenTime() time.Time {
+	return selectLater(b.nextToken, b.emptyUntil.Add(b.getInterval()))
+}
+
 func (b *bucket) getReadyTime() time.Time {
-	return selectLater(b.nextToken, b.releases[b.oldest])
+	return selectLater(b.getTokenTime(), b.releases[(b.oldest+b.withheldCount)%len(b.releases)])
+}
+
+// getInterval returns the time between two tokens that are not withheld.
+func (b *bucket) getInterval() time.Duration {
+	return b.interval * time.Duration(len(b.releases)) / time.Duration(len(b.releases)-b.withheldCount)
 }
 
 func (b *bucket) takeToken(now time.Time) bool {
 	if now.Before(b.getReadyTime()) {
 		return false
 	}
-	b.nextToken = selectLater(b.nextToken, now.Add(-maxBurst)).Add(b.interval)
+	b.nextToken = selectLater(b.getTokenTime(), now.Add(-maxBurst)).Add(b.getInterval())
 	b.releases[b.oldest] = now.Add(time.Second + windowMargin)
 	b.oldest = (b.oldest + 1) % len(b.releases)
 	return true

@@ -23,8 +23,8 @@ const (
 	// DefaultCapacity holds every session of a 40,000-session cluster, with slack.
 	DefaultCapacity = 100_000
 
-	// recoveriesPerJoin gives joins a tenth of the budget while both classes wait.
-	recoveriesPerJoin = 9
+	// Joins get 1/joinDivisor of the whole budget while recoveries wait too, also if relays withhold a part.
+	joinDivisor = 10
 	// minRetryAfter and maxRetryAfter govern when a refused request returns: not so
 	// soon that retries become the load, and soon enough to find freed capacity.
 	minRetryAfter, maxRetryAfter = time.Second, 30 * time.Second
@@ -116,13 +116,14 @@ func compareEntries(a, b *entry) int {
 // Queue is the budget and its waiting sessions. It is not safe for concurrent use.
 type Queue struct {
 	capacity int
+	rate     float64
 	bucket   bucket
 	onGrant  func(time.Time, int)
 	// Every entry is in entries and in the list of its class, sorted by compareEntries.
 	entries             map[string]*entry
 	lists               [classCount][]*entry
 	sequence            uint64
-	recoveriesSinceJoin int // at most recoveriesPerJoin
+	recoveriesSinceJoin int // at most getRecoveriesPerJoin
 }
 
 // NewQueue returns a queue whose budget is empty at now, so the rate also holds
@@ -131,13 +132,18 @@ func NewQueue(config Config, now time.Time) (*Queue, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	rate := cmp.Or(config.RatePerSecond, DefaultRatePerSecond)
 	return &Queue{
 		capacity: cmp.Or(config.Capacity, DefaultCapacity),
-		bucket:   newBucket(cmp.Or(config.RatePerSecond, DefaultRatePerSecond), now),
+		rate:     rate,
+		bucket:   newBucket(rate, now),
 		onGrant:  config.OnGrant,
 		entries:  make(map[string]*entry),
 	}, nil
 }
+
+// ResetBudget empties the budget as NewQueue does, because another leader may have granted until now.
+func (q *Queue) ResetBudget(now time.Time) { q.bucket = newBucket(q.rate, now) }
 
 // Submit queues a request; only Admit grants. A session has one entry: a repeated
 // request never moves it back, and a request of a higher class replaces it.
@@ -186,6 +192,18 @@ func (q *Queue) Admit(now time.Time) []Grant {
 	return grants
 }
 
+// SetWithheld lowers the grants in any one-second window by count, which relays may spend instead. One grant always remains.
+func (q *Queue) SetWithheld(count int) {
+	q.bucket.withheldCount = min(count, len(q.bucket.releases)-1)
+	q.recoveriesSinceJoin = min(q.recoveriesSinceJoin, q.getRecoveriesPerJoin())
+}
+
+// getRecoveriesPerJoin leaves recoveries at least half of what is not withheld.
+func (q *Queue) getRecoveriesPerJoin() int {
+	rate := len(q.bucket.releases)
+	return max(joinDivisor*(rate-q.bucket.withheldCount)/rate-1, 1)
+}
+
 // NextAdmitTime returns the earliest time at which Admit grants, which may have
 // passed, or false if the queue is empty.
 func (q *Queue) NextAdmitTime() (time.Time, bool) {
@@ -226,7 +244,7 @@ func (q *Queue) findIndex(target *entry) int {
 func (q *Queue) advanceClass() Class {
 	joinWaits := q.Len(ClassJoin) > 0
 	switch {
-	case q.Len(ClassRecovery) > 0 && (!joinWaits || q.recoveriesSinceJoin < recoveriesPerJoin):
+	case q.Len(ClassRecovery) > 0 && (!joinWaits || q.recoveriesSinceJoin < q.getRecoveriesPerJoin()):
 		if joinWaits {
 			q.recoveriesSinceJoin++
 		}
@@ -241,6 +259,7 @@ func (q *Queue) advanceClass() Class {
 
 // countAhead returns how many entries advanceClass serves before the one at index in class.
 func (q *Queue) countAhead(class Class, index int) int {
+	recoveriesPerJoin := q.getRecoveriesPerJoin()
 	switch class {
 	case ClassRecovery:
 		return index + min(q.Len(ClassJoin), (index+q.recoveriesSinceJoin)/recoveriesPerJoin)
@@ -252,5 +271,5 @@ func (q *Queue) countAhead(class Class, index int) int {
 }
 
 func (q *Queue) estimateWait(position int, now time.Time) time.Duration {
-	return max(0, q.bucket.getReadyTime().Sub(now)) + time.Duration(position)*q.bucket.interval
+	return max(0, q.bucket.getReadyTime().Sub(now)) + time.Duration(position)*q.bucket.getInterval()
 }

@@ -191,3 +191,35 @@ func TestInvalidConfig(t *testing.T) {
 		require.ErrorIs(t, err, ErrConfig)
 	}
 }
+
+func TestWithheldSharesLowerTheRateButNotThatOfJoins(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.SetWithheld(100)
+	f.submitMany(ClassRecovery, 10_000)
+	f.submitMany(ClassJoin, 10_000)
+	for range 1000 {
+		f.admitAfter(10 * time.Millisecond)
+	}
+	require.InDelta(t, 2950, len(f.grants), 50)
+	require.InDelta(t, 420, 10_000-f.Len(ClassJoin), 20)
+	for index := 300; index < len(f.grantTimes); index++ {
+		require.GreaterOrEqual(t, f.grantTimes[index].Sub(f.grantTimes[index-300]), time.Second)
+	}
+}
+
+func TestWithheldSharesAlsoHoldAcrossLeaderChanges(t *testing.T) {
+	for _, rate := range testedRates {
+		config, leaderRate := Config{RatePerSecond: float64(rate)}, max(rate/10, 1)
+		f, random := newFixture(t, config), rand.New(rand.NewPCG(1, uint64(rate)))
+		for range 200 {
+			f.SetWithheld(rate - leaderRate)
+			f.submitMany(ClassJoin, 2*leaderRate)
+			for range random.IntN(30) {
+				f.admitAfter(time.Duration(random.Int64N(int64(maxBurst))))
+			}
+			f.replaceLeader(t, config)
+		}
+		require.Greater(t, len(f.grants), 20*leaderRate)
+		f.requireWithinBudget(t, leaderRate)
+	}
+}

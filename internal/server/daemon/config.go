@@ -14,6 +14,7 @@ const (
 	ClientPort       = "7400"
 	MeshPort         = "7401"
 	RelayControlPort = "7402"
+	SFUControlPort   = "7405"
 	TURNPort         = "3478"
 )
 
@@ -21,15 +22,17 @@ const (
 type config struct {
 	role keys.Role
 	set  settings.Set
-	// validateKindSettings checks the relations between the settings of signaling or relay, of which only one is
+	// validateKindSettings checks the relations between the settings of signaling, relay or sfu, of which only one is
 	// defined.
 	validateKindSettings func() error
 	signaling            signalingSettings
 	relay                relaySettings
+	sfu                  sfuSettings
 
 	tlsCertificatePath, tlsKeyPath                    string
 	nodeCertificatePath, nodeKeyPath, authoritiesPath string
 	insecureNodes, insecureAdmin                      bool
+	storageLocation, storageEndpoint                  string
 	listenAdmin                                       string
 	logLevel                                          slog.Level
 

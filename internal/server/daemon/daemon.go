@@ -1,4 +1,4 @@
-// Package daemon runs a production signaling node or relay: it defines their settings,
+// Package daemon runs a production signaling node, relay or SFU: it defines their settings,
 // opens their listeners, and reloads keys and certificates while they run.
 package daemon
 
@@ -22,6 +22,7 @@ import (
 	"github.com/galewright/galewright/internal/server/keys"
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/settings"
+	"github.com/galewright/galewright/internal/server/sfu"
 	"github.com/galewright/galewright/internal/server/signaling"
 )
 
@@ -30,10 +31,10 @@ var errInvalidConfig = errors.New("invalid configuration")
 // IsConfigError reports whether err is about a setting or a file that one names, so that a restart cannot help.
 func IsConfigError(err error) bool {
 	return errors.Is(err, errInvalidConfig) || errors.Is(err, signaling.ErrInvalidConfig) ||
-		errors.Is(err, relay.ErrInvalidConfig) || errors.Is(err, admin.ErrInvalidConfig)
+		errors.Is(err, relay.ErrInvalidConfig) || errors.Is(err, admin.ErrInvalidConfig) || errors.Is(err, sfu.ErrInvalidConfig)
 }
 
-// Kind is [Signaling] or [Relay].
+// Kind is [Signaling], [Relay] or [SFU].
 type Kind struct {
 	// Role is the name that a node's certificate must have.
 	Role           keys.Role
@@ -41,10 +42,11 @@ type Kind struct {
 	run            func(*process, context.Context) error
 }
 
-// The two kinds of node.
+// The kinds of node.
 var (
 	Signaling = Kind{keys.RoleSignaling, (*config).defineSignalingSettings, (*process).runSignaling}
 	Relay     = Kind{keys.RoleRelay, (*config).defineRelaySettings, (*process).runRelay}
+	SFU       = Kind{keys.RoleSFU, (*config).defineSFUSettings, (*process).runSFU}
 )
 
 func (k Kind) newConfig() *config {
@@ -100,7 +102,7 @@ func (k Kind) Run(ctx context.Context, flags *pflag.FlagSet, logOutput io.Writer
 	return k.run(p, ctx)
 }
 
-// process is the state that both kinds of running node have.
+// process is the state that all kinds of running node have.
 type process struct {
 	initial *config
 	// current holds the reloadable settings and the credentials in use.

@@ -48,6 +48,7 @@ func TestSignalingNodeRefusesUnsafeConfiguration(t *testing.T) {
 		insecureArguments + "--webhook-url=https://127.0.0.1": "webhook-url requires webhook-secret",
 		insecureArguments + "--admission-rate=0.001":          "rate 0.001/s is outside",
 		insecureArguments + "--session-retention=1s":          "must be at least 5s",
+		insecureArguments + "--lost-node=2":                   "lost-node requires assume-disk-intact",
 		insecureArguments + "--id=2":                          "member has no entry for id 2",
 	} {
 		err := Signaling.CheckConfig(parseFlags(t, Signaling, signalingArguments+arguments), io.Discard)
@@ -92,7 +93,7 @@ func TestInvalidReloadIsLoggedAndLaterOneSucceeds(t *testing.T) {
 func TestEverySettingIsDocumented(t *testing.T) {
 	page, err := os.ReadFile("../../../docs/configuration.md")
 	require.NoError(t, err)
-	for _, kind := range []Kind{Signaling, Relay} {
+	for _, kind := range []Kind{Signaling, Relay, SFU} {
 		parseFlags(t, kind, "").VisitAll(func(flag *pflag.Flag) {
 			require.Regexp(t, "`(--)?"+flag.Name+"`", string(page))
 		})

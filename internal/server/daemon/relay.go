@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math"
@@ -192,6 +193,9 @@ func (p *process) runRelay(ctx context.Context) error {
 	}
 	defer server.Close()
 	p.logger.Info("relay started", "urls", server.ListTURNURLs(), "fingerprint", p.initial.computeFingerprint())
+	if err := server.CheckReachability(); err != nil {
+		p.logger.Error("the relay is not ready, because peers cannot reach it", "error", err)
+	}
 	p.reloadUntilStopped(ctx, nil, func(next *config) error {
 		server.SetSignalingAddresses(next.relay.server.SignalingAddresses)
 		return nil
@@ -211,6 +215,10 @@ func (p *process) runRelay(ctx context.Context) error {
 func (p *process) startRelay(ctx context.Context) (*relay.Server, error) {
 	s := p.initial.relay
 	s.server.Logger, s.server.ControlTLS = p.logger, p.buildNodeTLS()
+	if certificate := p.initial.credentials.identity.Certificate; certificate != nil {
+		// A key that cannot be encoded leaves the random default.
+		s.server.TicketSeed, _ = x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	}
 	s.server.Addresses = s.listAddresses()
 	for index, host := range s.advertise {
 		address, err := resolveHost(ctx, host, s.listen[index].Addr())
@@ -218,6 +226,9 @@ func (p *process) startRelay(ctx context.Context) (*relay.Server, error) {
 			return nil, fmt.Errorf("advertise: %w", err)
 		}
 		s.server.Addresses[index].Advertised = address
+		if _, err := netip.ParseAddr(host); err != nil {
+			s.server.Addresses[index].Hostname = host
+		}
 	}
 	s.server.TCPListener = p.openListener("listen-tcp", s.listenTCP, nil)
 	s.server.TLSListener = p.openListener("listen-tls", s.listenTLS, p.buildPublicTLS())

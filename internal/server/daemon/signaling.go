@@ -35,6 +35,7 @@ var parseNodeID = settings.NewIntegerParser[replication.NodeID](math.MaxUint32)
 type signalingSettings struct {
 	node                            signaling.Config
 	listen, listenMesh, listenRelay string
+	listenSFU                       string
 	insecureClients                 bool
 	webhookURL                      string
 }
@@ -43,6 +44,9 @@ func (c *config) defineSignalingSettings() {
 	c.validateKindSettings = c.validateSignalingSettings
 	c.signaling.defineMembership(&c.set)
 	c.signaling.defineLimits(&c.set)
+	c.defineStorageSettings()
+	settings.Add(&c.set, &c.signaling.node.Storage.Retention, "storage-retention", "", settings.ParseDuration,
+		"`DURATION` after which a call's files are deleted, from the end of its session-retention (default: never)")
 	set, paths := &c.set, &c.credentials.paths
 	settings.AddList(set, &paths.tokenKeys, "token-key", "", c.parseTokenKeyFile,
 		"`ID=FILE` of each key that verifies tokens; the first also signs them").MarkRequired().MarkReloadable()
@@ -100,6 +104,8 @@ func (s *signalingSettings) defineMembership(set *settings.Set) {
 		settings.NewURLParser("wss", "ws"),
 		"`URL` of this node that other nodes recommend to peers",
 	)
+	settings.Add(set, &s.listenSFU, "listen-sfu", "", settings.ParseAddress,
+		"`ADDRESS` for the SFUs' control connections (default: none, and no group calls)")
 	settings.Add(set, &s.node.Region, "region", "", wire.ParseRegion,
 		"`NAME` of this node's region; replicas span regions, and peers prefer a near one")
 	settings.AddList(set, &s.node.Members, "member", "", parseMember,
@@ -119,6 +125,8 @@ func (s *signalingSettings) defineMembership(set *settings.Set) {
 	)
 	settings.Add(set, &s.node.AssumeDiskIntact, "assume-disk-intact", "", settings.ParseBool,
 		"start with a bare majority after a permanent loss of nodes; loses commits if this disk was rolled back")
+	settings.AddList(set, &s.node.LostNodes, "lost-node", "", parseNodeID,
+		"with assume-disk-intact, the `ID` of a lost or removed node that has no replacement and is not awaited")
 }
 
 func (s *signalingSettings) defineLimits(set *settings.Set) {
@@ -203,6 +211,10 @@ func (c *config) validateSignalingSettings() error {
 	switch {
 	case !slices.Contains(memberIDs, c.signaling.node.ID):
 		return fmt.Errorf("member has no entry for id %d", c.signaling.node.ID)
+	case len(c.signaling.node.LostNodes) > 0 && !c.signaling.node.AssumeDiskIntact:
+		return errors.New("lost-node requires assume-disk-intact")
+	case slices.Contains(c.signaling.node.LostNodes, c.signaling.node.ID):
+		return fmt.Errorf("lost-node lists this node's id %d", c.signaling.node.ID)
 	case c.signaling.webhookURL != "" && (c.listenAdmin == "" || len(c.credentials.paths.webhookSecrets) == 0):
 		return errors.New("webhook-url requires webhook-secret and listen-admin")
 	}
@@ -241,13 +253,18 @@ func (p *process) runSignaling(ctx context.Context) error {
 	return node.Shutdown(handoverContext)
 }
 
-func (p *process) startSignaling(ctx context.Context, tokenKeys *token.KeySet) (*signaling.Node, error) {
+func (p *process) startSignaling(ctx context.Context, tokenKeys *token.KeySet) (_ *signaling.Node, err error) {
 	s := p.initial.signaling
+	if s.node.Storage.Bucket, err = p.initial.openBucket(); err != nil {
+		return nil, err
+	}
 	s.node.Logger, s.node.Keys, s.node.NodeTLS = p.logger, tokenKeys, p.buildNodeTLS()
 	s.node.ClientListener, s.node.ClientTLS = p.openListener("listen", s.listen, nil), p.buildPublicTLS()
-	s.node.MaxSocketCount, s.node.MaxConnectionCount = p.computeClientLimits()
 	s.node.MeshListener = p.openListener("listen-mesh", s.listenMesh, nil)
 	s.node.RelayListener = keys.NewRelayListener(p.openListener("listen-relay", s.listenRelay, nil))
+	if listener := p.openListener("listen-sfu", s.listenSFU, nil); listener != nil {
+		s.node.SFUListener = keys.NewRoleListener(listener, keys.RoleSFU)
+	}
 	if err := p.openAdminServer(); err != nil {
 		return nil, err
 	}

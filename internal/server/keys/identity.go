@@ -12,10 +12,11 @@ import (
 // to the Internet, must not be able to join the registry.
 type Role string
 
-// The two kinds of node.
+// The kinds of node.
 const (
 	RoleSignaling Role = "signaling.galewright.internal"
 	RoleRelay     Role = "relay.galewright.internal"
+	RoleSFU       Role = "sfu.galewright.internal"
 )
 
 // Identity is a node's certificate and the authorities that verify the other nodes.
@@ -52,7 +53,7 @@ func (i *Identity) verifyChain(chain []*x509.Certificate, role Role, usage x509.
 
 // NewMutualTLS returns the configuration of both ends of a connection between nodes.
 // Each handshake calls getIdentity. The other end must be a signaling
-// node, except on a listener from [NewRelayListener].
+// node, except on a listener from [NewRoleListener].
 func NewMutualTLS(getIdentity func() *Identity) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -74,8 +75,8 @@ func NewMutualTLS(getIdentity func() *Identity) *tls.Config {
 
 func (i *Identity) buildServerTLS(conn net.Conn) *tls.Config {
 	clientRole := RoleSignaling
-	if _, isRelay := conn.(relayConn); isRelay {
-		clientRole = RoleRelay
+	if marked, isMarked := conn.(roleConn); isMarked {
+		clientRole = marked.role
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*i.Certificate},
@@ -86,18 +87,30 @@ func (i *Identity) buildServerTLS(conn net.Conn) *tls.Config {
 	}
 }
 
-// NewRelayListener marks the connections of listener, so that [NewMutualTLS] requires [RoleRelay] on them.
-func NewRelayListener(listener net.Listener) net.Listener { return relayListener{listener} }
+// NewRelayListener is [NewRoleListener] for [RoleRelay].
+func NewRelayListener(listener net.Listener) net.Listener {
+	return NewRoleListener(listener, RoleRelay)
+}
 
-type (
-	relayListener struct{ net.Listener }
-	relayConn     struct{ net.Conn }
-)
+// NewRoleListener marks the connections of listener, so that [NewMutualTLS] requires role on them.
+func NewRoleListener(listener net.Listener, role Role) net.Listener {
+	return roleListener{listener, role}
+}
 
-func (l relayListener) Accept() (net.Conn, error) {
+type roleListener struct {
+	net.Listener
+	role Role
+}
+
+type roleConn struct {
+	net.Conn
+	role Role
+}
+
+func (l roleListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return relayConn{conn}, nil
+	return roleConn{conn, l.role}, nil
 }

@@ -44,6 +44,8 @@ const (
 	// responseTimeout bounds a handshake, a pong and the write of one buffer. It
 	// is far above any round trip inside a cluster.
 	responseTimeout = time.Second
+	// loadedResponseTimeout replaces it for a pong or a handshake of a loaded node.
+	loadedResponseTimeout = 4 * time.Second
 )
 
 // NodeID identifies a node. Zero is not a valid ID.
@@ -92,6 +94,7 @@ type Mesh struct {
 	sentMessages, droppedMessages, openedConnections atomic.Uint64
 
 	schedule          atomic.Pointer[Schedule]
+	isLoaded          atomic.Bool
 	sharesConnections atomic.Bool
 
 	// mutex protects the maps and orders the start of a sender before Close.
@@ -243,4 +246,15 @@ func (m *Mesh) Close() error {
 	m.mutex.Unlock()
 	m.workers.Wait()
 	return err
+}
+
+// SetLoaded gives connections longer to answer. Replacing one that is only slow
+// would lose its messages, cost a TLS handshake, and start elections at its other end.
+func (m *Mesh) SetLoaded(isLoaded bool) { m.isLoaded.Store(isLoaded) }
+
+func (m *Mesh) getResponseTimeout() time.Duration {
+	if m.isLoaded.Load() {
+		return loadedResponseTimeout
+	}
+	return responseTimeout
 }

@@ -43,7 +43,7 @@ func (m *Mesh) reportDisconnect(remote hello) {
 }
 
 func (m *Mesh) acceptHello(conn net.Conn) (remote hello, err error) {
-	if err := conn.SetDeadline(time.Now().Add(responseTimeout)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(m.getResponseTimeout())); err != nil {
 		return remote, err
 	}
 	if err := binary.Read(conn, binary.BigEndian, &remote); err != nil {

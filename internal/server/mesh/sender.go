@@ -116,7 +116,7 @@ func (s *sender) connectAndSend() error {
 	defer socket.Close()
 	defer context.AfterFunc(m.ctx, func() { socket.Close() })()
 	conn := tcp.SecureClient(socket, m.config.TLS, address)
-	if err := sendHello(conn, m.newHello(s.route)); err != nil {
+	if err := sendHello(conn, m.newHello(s.route), m.getResponseTimeout()); err != nil {
 		return err
 	}
 	m.openedConnections.Add(1)
@@ -124,8 +124,8 @@ func (s *sender) connectAndSend() error {
 	return s.sendMessages(conn, address)
 }
 
-func sendHello(conn net.Conn, local hello) error {
-	if err := conn.SetDeadline(time.Now().Add(responseTimeout)); err != nil {
+func sendHello(conn net.Conn, local hello, timeout time.Duration) error {
+	if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
 	if err := binary.Write(conn, binary.BigEndian, local); err != nil {
@@ -147,7 +147,7 @@ func (s *sender) sendMessages(conn net.Conn, address string) error {
 	s.mesh.workers.Go(func() { readFailure <- monitor.readPongs() })
 	writer := bufio.NewWriterSize(deadlineWriter{conn}, bufferBytes)
 	for {
-		if err := monitor.writePingIfDue(writer); err != nil {
+		if err := monitor.writePingIfDue(writer, s.mesh.getResponseTimeout()); err != nil {
 			return err
 		}
 		for _, message := range s.takeQueue() {
@@ -183,7 +183,7 @@ type pingMonitor struct {
 	awaitingPong atomic.Bool
 }
 
-func (p *pingMonitor) writePingIfDue(writer *bufio.Writer) error {
+func (p *pingMonitor) writePingIfDue(writer *bufio.Writer, timeout time.Duration) error {
 	sinceLastPing, linkPingedAt := time.Since(p.lastPing), p.link.pingedAt.Load()
 	isLinkMonitored := !p.link.isBroken.Load() && linkPingedAt != nil && time.Since(*linkPingedAt) < pingInterval
 	if sinceLastPing < pingInterval || isLinkMonitored && sinceLastPing < idlePingInterval || p.awaitingPong.Swap(true) {
@@ -191,7 +191,7 @@ func (p *pingMonitor) writePingIfDue(writer *bufio.Writer) error {
 	}
 	p.lastPing = time.Now()
 	p.link.pingedAt.Store(new(p.lastPing))
-	if err := p.conn.SetReadDeadline(p.lastPing.Add(responseTimeout)); err != nil {
+	if err := p.conn.SetReadDeadline(p.lastPing.Add(timeout)); err != nil {
 		return err
 	}
 	return writer.WriteByte(pingHeader)

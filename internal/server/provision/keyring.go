@@ -22,7 +22,7 @@ const (
 	kindAdminKey      Kind = "admin-key"
 	kindReadOnlyKey   Kind = "read-only-key"
 	kindWebhookSecret Kind = "webhook-secret"
-	// kindRelayAdminKey is separate, so that a relay holds no secret that a signaling node's API accepts.
+	// kindRelayAdminKey is separate, so that a relay or an SFU holds no secret that a signaling node's API accepts.
 	kindRelayAdminKey Kind = "relay-admin-key"
 )
 

@@ -14,10 +14,11 @@ import (
 	"github.com/galewright/galewright/internal/server/settings"
 )
 
-// The admin ports differ, so that a signaling node and a relay can share a host.
+// The admin ports differ, so that nodes of all kinds can share a host.
 const (
 	signalingAdminPort = "7403"
 	relayAdminPort     = "7404"
+	sfuAdminPort       = "7406"
 )
 
 // node is the directory of one node while it is built.
@@ -49,17 +50,22 @@ func newNode(kind daemon.Kind, groupName string, group *nodeGroup, entry nodeEnt
 
 func (t *topology) buildNodes(ring *keyring) []*node {
 	var nodes []*node
-	var members, controlAddresses []string
+	var members, controlAddresses, sfuControlAddresses []string
 	for _, entry := range t.Signaling.Nodes {
 		n := newNode(daemon.Signaling, "signaling", &t.Signaling, entry, ring)
 		n.setSignalingDefaults(t.ClusterID)
 		n.setShardCount(ring)
+		n.setStorage(t.Storage)
 		member := fmt.Sprintf("%d=%s", entry.ID, n.joinListenerPort(entry.Host, "listen-mesh"))
 		if entry.Zone != "" {
 			member += "@" + entry.Zone
 		}
 		nodes, members = append(nodes, n), append(members, member)
 		controlAddresses = append(controlAddresses, n.joinListenerPort(entry.Host, "listen-relay"))
+		if len(t.SFU.Nodes) > 0 {
+			n.setDefault("listen-sfu", n.getListenAddress(daemon.SFUControlPort))
+			sfuControlAddresses = append(sfuControlAddresses, n.joinListenerPort(entry.Host, "listen-sfu"))
+		}
 	}
 	for _, n := range nodes {
 		n.setDefault("member", members...)
@@ -67,6 +73,18 @@ func (t *topology) buildNodes(ring *keyring) []*node {
 	for _, entry := range t.Relay.Nodes {
 		n := newNode(daemon.Relay, "relay", &t.Relay, entry, ring)
 		n.setRelayDefaults(controlAddresses)
+		nodes = append(nodes, n)
+	}
+	for _, entry := range t.SFU.Nodes {
+		n := newNode(daemon.SFU, "sfu", &t.SFU, entry, ring)
+		n.setDefault("id", n.name)
+		n.setDefault("signaling", sfuControlAddresses...)
+		n.setStorage(storage{Location: t.Storage.Location, Endpoint: t.Storage.Endpoint})
+		if entry.Zone != "" {
+			n.setDefault("zone", entry.Zone)
+		}
+		n.setDefault("listen-admin", n.getListenAddress(sfuAdminPort))
+		n.addSecrets("admin-key", kindRelayAdminKey)
 		nodes = append(nodes, n)
 	}
 	return nodes
@@ -113,6 +131,14 @@ func (n *node) setRelayDefaults(controlAddresses []string) {
 		n.setDefault("tls-cert", publicCertificateFile)
 	}
 	n.addSecrets("admin-key", kindRelayAdminKey)
+}
+
+func (n *node) setStorage(s storage) {
+	for settingName, text := range map[string]string{"storage": s.Location, "storage-endpoint": s.Endpoint, "storage-retention": s.Retention} {
+		if text != "" {
+			n.setDefault(settingName, text)
+		}
+	}
 }
 
 // setDefault sets a value unless the cluster file has.

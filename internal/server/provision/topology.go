@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path"
 	"slices"
 	"strings"
 
+	"github.com/galewright/galewright/client/s3bucket"
 	"github.com/galewright/galewright/internal/server/layout"
 	"github.com/galewright/galewright/internal/server/settings"
 	"github.com/galewright/galewright/internal/wire"
@@ -18,8 +20,17 @@ type topology struct {
 	ClusterID string    `yaml:"cluster-id"`
 	Signaling nodeGroup `yaml:"signaling"`
 	Relay     nodeGroup `yaml:"relay"`
+	SFU       nodeGroup `yaml:"sfu"`
+	Storage   storage   `yaml:"storage"`
 	// AllowRegionOutage accepts a layout in several regions that stops working when one of them is lost.
 	AllowRegionOutage bool `yaml:"allow-region-outage"`
+}
+
+// storage holds the settings "storage", "storage-endpoint" and "storage-retention" of all nodes that have them.
+type storage struct {
+	Location  string `yaml:"location"`
+	Endpoint  string `yaml:"endpoint"`
+	Retention string `yaml:"retention"`
 }
 
 type nodeGroup struct {
@@ -40,13 +51,13 @@ type nodeEntry struct {
 	Settings   settings.Values `yaml:"settings"`
 }
 
-func readTopology(path string) (*topology, error) {
+func readTopology(clusterPath string) (*topology, error) {
 	var t topology
-	if err := settings.DecodeFile(path, &t); err != nil {
+	if err := settings.DecodeFile(clusterPath, &t); err != nil {
 		return nil, err
 	}
 	if err := t.validate(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", clusterPath, err)
 	}
 	return &t, nil
 }
@@ -57,8 +68,10 @@ func (t *topology) validate() error {
 		return errors.New("cluster-id is required")
 	case len(t.Signaling.Nodes) == 0:
 		return errors.New("signaling.nodes needs at least one node")
+	case t.Storage != storage{} && !s3bucket.IsURL(t.Storage.Location) && !path.IsAbs(t.Storage.Location):
+		return fmt.Errorf("storage.location is %q, expected s3://BUCKET/PREFIX or an absolute path", t.Storage.Location)
 	}
-	return errors.Join(t.Signaling.validate("signaling"), t.Relay.validate("relay"))
+	return errors.Join(t.Signaling.validate("signaling"), t.Relay.validate("relay"), t.SFU.validate("sfu"))
 }
 
 func (g *nodeGroup) validate(groupName string) error {

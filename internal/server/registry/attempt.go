@@ -93,10 +93,10 @@ func (m *mutation) completeAttempt(pathID uint32) {
 	m.endOpenAttempt(wire.Outcome_RECOVERED)
 	m.getNewestAttempt().RecoveredPath = pathID
 	m.session.RecoveredEpoch = m.grant.Epoch
-	m.endOutage(m.grant.FindPath(wire.PathID(pathID)).Kind)
+	m.endOutage(m.grant.GetPathKind(wire.PathID(pathID)))
 	// Only an attempt's beginning puts a path in use, so evidence on a spare path confirms the preferred one.
 	activeID := pathID
-	if !m.grant.FindPath(wire.PathID(pathID)).InUse {
+	if !m.grant.FindPath(wire.PathID(pathID)).GetInUse() {
 		activeID = m.grant.PreferredPath
 	}
 	if activeID != 0 {

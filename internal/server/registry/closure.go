@@ -5,6 +5,7 @@ func (m *mutation) setClosure(closure *SetClosure) Result {
 	if !m.session.IsCurrentInstance(closure.Role, closure.InstanceId) {
 		return instanceReplaced
 	}
-	m.session.getParticipant(closure.Role).ClosedAtMs = closure.ClosedAtMs
+	closed := m.session.getParticipant(closure.Role)
+	closed.ClosedAtMs, closed.HasFarewell = closure.ClosedAtMs, closure.HasFarewell
 	return applied
 }

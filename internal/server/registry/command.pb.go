@@ -51,15 +51,27 @@ type Command struct {
 	MarkRollback bool          `protobuf:"varint,33,opt,name=mark_rollback,json=markRollback,proto3" json:"markRollback,omitempty"`
 	SetAbsent    *bool         `protobuf:"varint,35,opt,name=set_absent,json=setAbsent,proto3,oneof" json:"setAbsent,omitempty"`
 	Restore      *RestoreChunk `protobuf:"bytes,36,opt,name=restore,proto3" json:"restore,omitempty"`
-	// Alone, it replaces FreezeLog.open, or is recorded if it has ended_by. With a command
+	// In formats 3 and 4. Alone, it replaces FreezeLog.open, or is recorded if it has ended_by. With a command
 	// that ends the session, it is the freeze in progress, which is recorded.
 	FreezeEstimate *wire.Freeze `protobuf:"bytes,50,opt,name=freeze_estimate,json=freezeEstimate,proto3" json:"freezeEstimate,omitempty"`
 	// From format 4.
 	SetClosure *SetClosure `protobuf:"bytes,45,opt,name=set_closure,json=setClosure,proto3" json:"setClosure,omitempty"`
-	// From format 4, with a command that may record a freeze: the session's age by the leader's monotonic clock.
+	// In format 4, with a command that may record a freeze: the session's age by the leader's monotonic clock.
 	SessionAgeMs int64 `protobuf:"varint,46,opt,name=session_age_ms,json=sessionAgeMs,proto3" json:"sessionAgeMs,omitempty"`
 	// From format 4: the lead of time_ms over the nodes' shared clock, which dates freezes.
 	ClockOffsetMs int64 `protobuf:"zigzag64,60,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clockOffsetMs,omitempty"`
+	// From format 5, until the session has one: the region nearest to the field peer, if that is known.
+	FieldRegion string `protobuf:"bytes,70,opt,name=field_region,json=fieldRegion,proto3" json:"fieldRegion,omitempty"`
+	// From format 5: the ID of that clock.
+	ClockId uint32 `protobuf:"fixed32,72,opt,name=clock_id,json=clockId,proto3" json:"clockId,omitempty"`
+	// From format 5: what the leader has learned from the peers' reports. It may accompany any operation on a session.
+	PictureEvidence *wire.PictureEvidence `protobuf:"bytes,71,opt,name=picture_evidence,json=pictureEvidence,proto3" json:"pictureEvidence,omitempty"`
+	// From format 5, without session_id: sets Snapshot.admission_shard.
+	SetAdmissionShard *uint32 `protobuf:"varint,90,opt,name=set_admission_shard,json=setAdmissionShard,proto3,oneof" json:"setAdmissionShard,omitempty"`
+	// The same for Snapshot.has_long_admission_lease.
+	SetLongAdmissionLease *bool `protobuf:"varint,91,opt,name=set_long_admission_lease,json=setLongAdmissionLease,proto3,oneof" json:"setLongAdmissionLease,omitempty"`
+	// From format 5, without a session_id.
+	ChangeCall *CallChange `protobuf:"bytes,80,opt,name=change_call,json=changeCall,proto3" json:"changeCall,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -236,12 +248,136 @@ func (x *Command) GetClockOffsetMs() int64 {
 	return 0
 }
 
+func (x *Command) GetFieldRegion() string {
+	if x != nil {
+		return x.FieldRegion
+	}
+	return ""
+}
+
+func (x *Command) GetClockId() uint32 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *Command) GetPictureEvidence() *wire.PictureEvidence {
+	if x != nil {
+		return x.PictureEvidence
+	}
+	return nil
+}
+
+func (x *Command) GetSetAdmissionShard() uint32 {
+	if x != nil && x.SetAdmissionShard != nil {
+		return *x.SetAdmissionShard
+	}
+	return 0
+}
+
+func (x *Command) GetSetLongAdmissionLease() bool {
+	if x != nil && x.SetLongAdmissionLease != nil {
+		return *x.SetLongAdmissionLease
+	}
+	return false
+}
+
+func (x *Command) GetChangeCall() *CallChange {
+	if x != nil {
+		return x.ChangeCall
+	}
+	return nil
+}
+
+// Changes one call and its sessions atomically. Exactly one operation is set, and repeating it changes nothing.
+type CallChange struct {
+	unknownFields []byte
+	CallId        string `protobuf:"bytes,1,opt,name=call_id,json=callId,proto3" json:"callId,omitempty"`
+	// Creates the call unless it exists. Only topology, region, shard_count and participants count.
+	Create *Call `protobuf:"bytes,2,opt,name=create,proto3" json:"create,omitempty"`
+	// Only id, name, role and session_id count. In a direct call, the existing session replaces session_id.
+	AddParticipant *CallParticipant `protobuf:"bytes,3,opt,name=add_participant,json=addParticipant,proto3" json:"addParticipant,omitempty"`
+	// The ID of a participant whose session ends.
+	RemoveParticipant string `protobuf:"bytes,4,opt,name=remove_participant,json=removeParticipant,proto3" json:"removeParticipant,omitempty"`
+	// Applies only if its sequence exceeds that of the current assignment.
+	AssignSfu *SFUAssignment `protobuf:"bytes,5,opt,name=assign_sfu,json=assignSfu,proto3" json:"assignSfu,omitempty"`
+	End       bool           `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	// As assign_sfu.
+	AssignStandbySfu *SFUAssignment `protobuf:"bytes,140,opt,name=assign_standby_sfu,json=assignStandbySfu,proto3" json:"assignStandbySfu,omitempty"`
+	// Only creates and ends secondary legs, as every other change also does.
+	UpdateLegs bool `protobuf:"varint,141,opt,name=update_legs,json=updateLegs,proto3" json:"updateLegs,omitempty"`
+}
+
+func (x *CallChange) Reset() {
+	*x = CallChange{}
+}
+
+func (*CallChange) ProtoMessage() {}
+
+func (x *CallChange) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *CallChange) GetCreate() *Call {
+	if x != nil {
+		return x.Create
+	}
+	return nil
+}
+
+func (x *CallChange) GetAddParticipant() *CallParticipant {
+	if x != nil {
+		return x.AddParticipant
+	}
+	return nil
+}
+
+func (x *CallChange) GetRemoveParticipant() string {
+	if x != nil {
+		return x.RemoveParticipant
+	}
+	return ""
+}
+
+func (x *CallChange) GetAssignSfu() *SFUAssignment {
+	if x != nil {
+		return x.AssignSfu
+	}
+	return nil
+}
+
+func (x *CallChange) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+func (x *CallChange) GetAssignStandbySfu() *SFUAssignment {
+	if x != nil {
+		return x.AssignStandbySfu
+	}
+	return nil
+}
+
+func (x *CallChange) GetUpdateLegs() bool {
+	if x != nil {
+		return x.UpdateLegs
+	}
+	return false
+}
+
 // Sets Participant.closed_at_ms, if the instance is current.
 type SetClosure struct {
 	unknownFields []byte
 	Role          wire.Role `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
 	InstanceId    uint64    `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
 	ClosedAtMs    int64     `protobuf:"varint,3,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closedAtMs,omitempty"`
+	HasFarewell   bool      `protobuf:"varint,4,opt,name=has_farewell,json=hasFarewell,proto3" json:"hasFarewell,omitempty"`
 }
 
 func (x *SetClosure) Reset() {
@@ -269,6 +405,13 @@ func (x *SetClosure) GetClosedAtMs() int64 {
 		return x.ClosedAtMs
 	}
 	return 0
+}
+
+func (x *SetClosure) GetHasFarewell() bool {
+	if x != nil {
+		return x.HasFarewell
+	}
+	return false
 }
 
 // Part of an encoded Snapshot. The last part replaces the state of an empty shard and marks a rollback.
@@ -334,6 +477,8 @@ type RegisterInstance struct {
 	AgeMs *int64 `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3,oneof" json:"ageMs,omitempty"`
 	// The token's "iat" claim, in Unix seconds. Ignored before format 4.
 	TokenIssuedAt int64 `protobuf:"varint,10,opt,name=token_issued_at,json=tokenIssuedAt,proto3" json:"tokenIssuedAt,omitempty"`
+	// From format 5: the seconds by which token_issued_at must exceed Session.min_token_issued_at, for the issuer's clock error.
+	TokenMarginS int64 `protobuf:"varint,70,opt,name=token_margin_s,json=tokenMarginS,proto3" json:"tokenMarginS,omitempty"`
 }
 
 func (x *RegisterInstance) Reset() {
@@ -412,6 +557,13 @@ func (x *RegisterInstance) GetTokenIssuedAt() int64 {
 	return 0
 }
 
+func (x *RegisterInstance) GetTokenMarginS() int64 {
+	if x != nil {
+		return x.TokenMarginS
+	}
+	return 0
+}
+
 type PeerRequest struct {
 	unknownFields []byte
 	Role          wire.Role     `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
@@ -423,6 +575,12 @@ type PeerRequest struct {
 	StunUrls []string `protobuf:"bytes,5,rep,name=stun_urls,json=stunUrls,proto3" json:"stunUrls,omitempty"`
 	// For a new relay path, without its ID.
 	Relay *Placement `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	// From format 5: Path.is_detour of that path.
+	IsDetour bool `protobuf:"varint,9,opt,name=is_detour,json=isDetour,proto3" json:"isDetour,omitempty"`
+	// From format 5: Grant.keeps_two_relays, with a new relay path.
+	KeepsTwoRelays bool `protobuf:"varint,10,opt,name=keeps_two_relays,json=keepsTwoRelays,proto3" json:"keepsTwoRelays,omitempty"`
+	// From format 5: Grant.keeps_third_relay, with a new relay path.
+	KeepsThirdRelay bool `protobuf:"varint,30,opt,name=keeps_third_relay,json=keepsThirdRelay,proto3" json:"keepsThirdRelay,omitempty"`
 	// Current rates for the relay path that the request creates or puts in use.
 	RelayRates *RelayRates `protobuf:"bytes,7,opt,name=relay_rates,json=relayRates,proto3" json:"relayRates,omitempty"`
 	// True if the session recovered while the request waited for admission. The command then only records the refusal.
@@ -477,6 +635,27 @@ func (x *PeerRequest) GetRelay() *Placement {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *PeerRequest) GetIsDetour() bool {
+	if x != nil {
+		return x.IsDetour
+	}
+	return false
+}
+
+func (x *PeerRequest) GetKeepsTwoRelays() bool {
+	if x != nil {
+		return x.KeepsTwoRelays
+	}
+	return false
+}
+
+func (x *PeerRequest) GetKeepsThirdRelay() bool {
+	if x != nil {
+		return x.KeepsThirdRelay
+	}
+	return false
 }
 
 func (x *PeerRequest) GetRelayRates() *RelayRates {
@@ -591,6 +770,8 @@ func (m *Command) CloneVT() *Command {
 	r.MarkRollback = m.MarkRollback
 	r.SessionAgeMs = m.SessionAgeMs
 	r.ClockOffsetMs = m.ClockOffsetMs
+	r.FieldRegion = m.FieldRegion
+	r.ClockId = m.ClockId
 	r.ExpertAgeMs = protobuf_go_lite.ClonePtr(m.ExpertAgeMs)
 	r.Register = protobuf_go_lite.CloneVTValue(m.Register)
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
@@ -602,6 +783,10 @@ func (m *Command) CloneVT() *Command {
 	r.Restore = protobuf_go_lite.CloneVTValue(m.Restore)
 	r.FreezeEstimate = protobuf_go_lite.CloneVTValue(m.FreezeEstimate)
 	r.SetClosure = protobuf_go_lite.CloneVTValue(m.SetClosure)
+	r.PictureEvidence = protobuf_go_lite.CloneVTValue(m.PictureEvidence)
+	r.SetAdmissionShard = protobuf_go_lite.ClonePtr(m.SetAdmissionShard)
+	r.SetLongAdmissionLease = protobuf_go_lite.ClonePtr(m.SetLongAdmissionLease)
+	r.ChangeCall = protobuf_go_lite.CloneVTValue(m.ChangeCall)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -609,6 +794,29 @@ func (m *Command) CloneVT() *Command {
 }
 
 func (m *Command) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *CallChange) CloneVT() *CallChange {
+	if m == nil {
+		return (*CallChange)(nil)
+	}
+	r := new(CallChange)
+	r.CallId = m.CallId
+	r.RemoveParticipant = m.RemoveParticipant
+	r.End = m.End
+	r.UpdateLegs = m.UpdateLegs
+	r.Create = protobuf_go_lite.CloneVTValue(m.Create)
+	r.AddParticipant = protobuf_go_lite.CloneVTValue(m.AddParticipant)
+	r.AssignSfu = protobuf_go_lite.CloneVTValue(m.AssignSfu)
+	r.AssignStandbySfu = protobuf_go_lite.CloneVTValue(m.AssignStandbySfu)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *CallChange) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -620,6 +828,7 @@ func (m *SetClosure) CloneVT() *SetClosure {
 	r.Role = m.Role
 	r.InstanceId = m.InstanceId
 	r.ClosedAtMs = m.ClosedAtMs
+	r.HasFarewell = m.HasFarewell
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -662,6 +871,7 @@ func (m *RegisterInstance) CloneVT() *RegisterInstance {
 	r.Site = m.Site
 	r.DatesStart = m.DatesStart
 	r.TokenIssuedAt = m.TokenIssuedAt
+	r.TokenMarginS = m.TokenMarginS
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.AgeMs = protobuf_go_lite.ClonePtr(m.AgeMs)
 	if len(m.unknownFields) > 0 {
@@ -682,6 +892,9 @@ func (m *PeerRequest) CloneVT() *PeerRequest {
 	r.Role = m.Role
 	r.InstanceId = m.InstanceId
 	r.Admitted = m.Admitted
+	r.IsDetour = m.IsDetour
+	r.KeepsTwoRelays = m.KeepsTwoRelays
+	r.KeepsThirdRelay = m.KeepsThirdRelay
 	r.RecoveredWhileQueued = m.RecoveredWhileQueued
 	r.RefusesOffers = m.RefusesOffers
 	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
@@ -812,11 +1025,69 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.ClockOffsetMs != that.ClockOffsetMs {
 		return false
 	}
+	if this.FieldRegion != that.FieldRegion {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.PictureEvidence, that.PictureEvidence) {
+		return false
+	}
+	if this.ClockId != that.ClockId {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.ChangeCall, that.ChangeCall) {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.SetAdmissionShard, that.SetAdmissionShard) {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.SetLongAdmissionLease, that.SetLongAdmissionLease) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Command) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Command)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CallChange) EqualVT(that *CallChange) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.CallId != that.CallId {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Create, that.Create) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.AddParticipant, that.AddParticipant) {
+		return false
+	}
+	if this.RemoveParticipant != that.RemoveParticipant {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.AssignSfu, that.AssignSfu) {
+		return false
+	}
+	if this.End != that.End {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.AssignStandbySfu, that.AssignStandbySfu) {
+		return false
+	}
+	if this.UpdateLegs != that.UpdateLegs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CallChange) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*CallChange)
 	if !ok {
 		return false
 	}
@@ -835,6 +1106,9 @@ func (this *SetClosure) EqualVT(that *SetClosure) bool {
 		return false
 	}
 	if this.ClosedAtMs != that.ClosedAtMs {
+		return false
+	}
+	if this.HasFarewell != that.HasFarewell {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -911,6 +1185,9 @@ func (this *RegisterInstance) EqualVT(that *RegisterInstance) bool {
 	if this.TokenIssuedAt != that.TokenIssuedAt {
 		return false
 	}
+	if this.TokenMarginS != that.TokenMarginS {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -951,7 +1228,16 @@ func (this *PeerRequest) EqualVT(that *PeerRequest) bool {
 	if this.RecoveredWhileQueued != that.RecoveredWhileQueued {
 		return false
 	}
+	if this.IsDetour != that.IsDetour {
+		return false
+	}
+	if this.KeepsTwoRelays != that.KeepsTwoRelays {
+		return false
+	}
 	if this.RefusesOffers != that.RefusesOffers {
+		return false
+	}
+	if this.KeepsThirdRelay != that.KeepsThirdRelay {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1042,6 +1328,58 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SetLongAdmissionLease != nil {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.SetLongAdmissionLease)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.SetAdmissionShard != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.SetAdmissionShard))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.ChangeCall != nil {
+		size, err := m.ChangeCall.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.ClockId != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.ClockId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc5
+	}
+	if m.PictureEvidence != nil {
+		size, err := m.PictureEvidence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	if len(m.FieldRegion) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.FieldRegion)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.ClockOffsetMs != 0 {
 		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.ClockOffsetMs)
@@ -1225,6 +1563,102 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *CallChange) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CallChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CallChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.UpdateLegs {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.UpdateLegs)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.AssignStandbySfu != nil {
+		size, err := m.AssignStandbySfu.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.End {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.End)
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.AssignSfu != nil {
+		size, err := m.AssignSfu.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.RemoveParticipant) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.RemoveParticipant)
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.AddParticipant != nil {
+		size, err := m.AddParticipant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Create != nil {
+		size, err := m.Create.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.CallId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.CallId)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *SetClosure) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1253,6 +1687,11 @@ func (m *SetClosure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasFarewell {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasFarewell)
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ClosedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedAtMs))
@@ -1353,6 +1792,13 @@ func (m *RegisterInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.TokenMarginS != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TokenMarginS))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.TokenIssuedAt != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TokenIssuedAt))
 		i--
@@ -1440,12 +1886,29 @@ func (m *PeerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.KeepsThirdRelay {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.KeepsThirdRelay)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RefusesOffers {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RefusesOffers)
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.KeepsTwoRelays {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.KeepsTwoRelays)
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.IsDetour {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsDetour)
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.RecoveredWhileQueued {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RecoveredWhileQueued)
@@ -1654,6 +2117,48 @@ func (m *Command) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeZigzagNonZero(2, m.ClockOffsetMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.FieldRegion)
+	if m.PictureEvidence != nil {
+		l = m.PictureEvidence.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.ClockId)
+	if m.ChangeCall != nil {
+		l = m.ChangeCall.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeVarintPtr(2, m.SetAdmissionShard)
+	n += protobuf_go_lite.SizeBoolPtr(2, m.SetLongAdmissionLease)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CallChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.CallId)
+	if m.Create != nil {
+		l = m.Create.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.AddParticipant != nil {
+		l = m.AddParticipant.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.RemoveParticipant)
+	if m.AssignSfu != nil {
+		l = m.AssignSfu.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.End)
+	if m.AssignStandbySfu != nil {
+		l = m.AssignStandbySfu.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.UpdateLegs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1667,6 +2172,7 @@ func (m *SetClosure) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Role)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.InstanceId)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ClosedAtMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasFarewell)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1704,6 +2210,7 @@ func (m *RegisterInstance) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.DatesStart)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.AgeMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TokenIssuedAt)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.TokenMarginS)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1731,7 +2238,10 @@ func (m *PeerRequest) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.RecoveredWhileQueued)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsDetour)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.KeepsTwoRelays)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.RefusesOffers)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.KeepsThirdRelay)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2077,6 +2587,220 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int64(_v64)
 			m.ClockOffsetMs = v
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FieldRegion", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FieldRegion = v
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PictureEvidence", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.PictureEvidence == nil {
+				m.PictureEvidence = &wire.PictureEvidence{}
+			}
+			if err := m.PictureEvidence.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 72:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ClockId = uint32(_v32)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCall", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.ChangeCall == nil {
+				m.ChangeCall = &CallChange{}
+			}
+			if err := m.ChangeCall.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAdmissionShard", wireType)
+			}
+			var v uint32
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SetAdmissionShard = &v
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetLongAdmissionLease", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			b := bool(v)
+			m.SetLongAdmissionLease = &b
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CallChange) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CallChange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CallChange: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.CallId = v
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Create", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Create == nil {
+				m.Create = &Call{}
+			}
+			if err := m.Create.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddParticipant", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.AddParticipant == nil {
+				m.AddParticipant = &CallParticipant{}
+			}
+			if err := m.AddParticipant.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveParticipant", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RemoveParticipant = v
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssignSfu", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.AssignSfu == nil {
+				m.AssignSfu = &SFUAssignment{}
+			}
+			if err := m.AssignSfu.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field End", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.End = bool(v)
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssignStandbySfu", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.AssignStandbySfu == nil {
+				m.AssignStandbySfu = &SFUAssignment{}
+			}
+			if err := m.AssignStandbySfu.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateLegs", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.UpdateLegs = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2150,6 +2874,16 @@ func (m *SetClosure) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFarewell", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasFarewell = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2374,6 +3108,15 @@ func (m *RegisterInstance) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenMarginS", wireType)
+			}
+			m.TokenMarginS = 0
+			m.TokenMarginS, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2513,6 +3256,26 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.RecoveredWhileQueued = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDetour", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsDetour = bool(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsTwoRelays", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.KeepsTwoRelays = bool(v)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusesOffers", wireType)
@@ -2523,6 +3286,16 @@ func (m *PeerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.RefusesOffers = bool(v)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsThirdRelay", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.KeepsThirdRelay = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -17,8 +17,6 @@ const (
 	maxTombstoneCount = 1 << 16
 	// maxUnconfirmedIDCount bounds the transfer IDs that accompany the tombstones, to between 0.5 and 1.5 MiB.
 	maxUnconfirmedIDCount = 1 << 16
-	// maxTokenLeadSeconds is how far in the future package token accepts an issue time.
-	maxTokenLeadSeconds = 300
 )
 
 // The last byte of a tombstone tells which outcomes of transfers are final.
@@ -30,11 +28,6 @@ const (
 	noOutcomeFinal
 )
 
-var tokenRevoked = Result{
-	Code: wire.Result_INVALID, Error: wire.ErrorCode_TOKEN_EXPIRED,
-	Message: "the token belongs to an earlier session with this ID, which has ended",
-}
-
 func computeTombstoneKey(sessionID string) []byte {
 	digest := sha256.Sum256([]byte(sessionID))
 	return digest[:tombstoneKeySize]
@@ -42,14 +35,17 @@ func computeTombstoneKey(sessionID string) []byte {
 
 // deleteEndedSession follows the retention of the session id.
 func (r *Registry) deleteEndedSession(id string, sweep *Command) {
-	if format(sweep.FormatVersion) >= format4 {
+	if !sweep.getRules().forgetsDeletedSessions {
 		session := r.GetSession(id)
 		if session.ListAwaitedTransfers(wire.Role_FIELD) != nil || session.ListAwaitedTransfers(wire.Role_EXPERT) != nil {
 			return
 		}
+		revokedUntil := sweep.TimeMs / 1000
+		if sweep.getRules().revokesTokensNearEndOnly {
+			revokedUntil = min(revokedUntil, session.EndedAtMs/1000+maxTokenLeadSeconds+1)
+		}
 		// A token that is issued from now on is valid, unless a fast clock has issued a later one before.
-		minIssuedAt := max(min(session.EndedAtMs/1000+maxTokenLeadSeconds+1, sweep.TimeMs/1000),
-			session.MaxTokenIssuedAt+1, session.MinTokenIssuedAt)
+		minIssuedAt := max(revokedUntil, session.MaxTokenIssuedAt+1, session.MinTokenIssuedAt)
 		kept := r.tombstones[max(0, len(r.tombstones)-(maxTombstoneCount-1)*tombstoneSize):]
 		r.tombstones = binary.BigEndian.AppendUint64(append(kept, computeTombstoneKey(id)...), uint64(minIssuedAt))
 		finality, ids := session.classifyOutcomes()
@@ -57,6 +53,9 @@ func (r *Registry) deleteEndedSession(id string, sweep *Command) {
 			r.addUnconfirmedTransfers(&UnconfirmedTransfers{TombstoneKey: computeTombstoneKey(id), Ids: ids})
 		}
 		r.tombstones = append(r.tombstones, finality)
+		r.deleteParticipants(session)
+		latest := session.Freezes.GetLatest()
+		r.recordFreezeLoss(latest.GetWallStartMs()+int64(latest.GetDurationMs()), sweep.TimeMs)
 	}
 	delete(r.transferIndexes, r.sessions[id])
 	delete(r.sessions, id)
@@ -140,9 +139,4 @@ func (r *Registry) findTombstone(sessionID string) []byte {
 		}
 	}
 	return nil
-}
-
-// isTokenRevoked is false if command is nil.
-func (s *Session) isTokenRevoked(command *RegisterInstance) bool {
-	return command != nil && s.MinTokenIssuedAt != 0 && command.TokenIssuedAt < s.MinTokenIssuedAt
 }

@@ -2,10 +2,10 @@ package registry_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/registrytest"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/wire"
@@ -41,13 +41,20 @@ func TestTokenOfADeletedSessionNeverWorksAgain(t *testing.T) {
 	}
 }
 
-// The token equals one that a right clock issues after the deletion.
-func TestUnusedTokenOfAFastClockIsRefusedAfterAShortRetention(t *testing.T) {
-	knownissue.ExpectFailure(t, "the token of the earlier session works again")
+func TestUnusedTokenOfAFastClockIsRefusedAfterAnyRetention(t *testing.T) {
 	const endedAt = 10_000
-	f := newFixture(t)
-	f.endAndDelete(endedAt, endedAt+10)
-	require.Equal(t, wire.ErrorCode_TOKEN_EXPIRED, f.registerWithToken(9, endedAt+240), "the token of the earlier session works again")
+	for retention, lead := range map[int64]int64{10: 300, 299: 300, 3600: 3599} {
+		f := newFixture(t)
+		f.endAndDelete(endedAt, endedAt+retention)
+		register := func(issuedAt int64) wire.ErrorCode {
+			return f.applyCommand(&registry.Command{Register: &registry.RegisterInstance{
+				Role: field, Instance: registrytest.NewInstance(9), TokenRecent: true, TokenIssuedAt: issuedAt,
+				TokenMarginS: registry.GetTokenMargin(time.Duration(retention)*time.Second, registry.FormatVersion),
+			}}).Error
+		}
+		require.Equal(t, wire.ErrorCode_TOKEN_EXPIRED, register(endedAt+lead), "the token of the earlier session works again")
+		require.Zero(t, register(endedAt+lead+1))
+	}
 }
 
 func TestEndedSessionIsKeptUntilEachTransferHasAnOutcome(t *testing.T) {

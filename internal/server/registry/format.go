@@ -19,11 +19,15 @@ const (
 	format3
 	// format4 extends peer protocol 2 again.
 	format4
+	// format5 is the latest. [formatRules] lists how the others differ from it.
+	format5
 )
 
 // FormatVersion is the latest format. After a release, it must rise with any change to how a
 // command applies, together with MaxFormatVersion of package core.
-const FormatVersion = uint32(format4)
+const FormatVersion = uint32(format5)
+
+func (c *Command) getRules() *formatRules { return format(c.FormatVersion).getRules() }
 
 // ErrUnsupportedFormat reports data written by a later release.
 var ErrUnsupportedFormat = errors.New("registry: unsupported format version")

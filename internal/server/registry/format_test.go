@@ -14,17 +14,21 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func TestFormat1LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format1_logs.gz", 1) }
+// Commit c525ea2 wrote the logs of format 1.
+func TestFormat1LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format1_logs.gz", 1, 24) }
 
 // Replicas of commit a457f88 apply these commands beside new ones during an upgrade.
-func TestFormat2LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format2_logs.gz", 2) }
+func TestFormat2LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format2_logs.gz", 2, 24) }
 
 // So do replicas of commit bfc521f.
-func TestFormat3LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format3_logs.gz", 3) }
+func TestFormat3LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format3_logs.gz", 3, 24) }
 
-// replayLogs checks random logs that commit c525ea2 (format 1), a457f88 (format 2) or bfc521f (format 3) wrote. Each is
-// a snapshot, commands, and the digest of the result code and the snapshot after every command.
-func replayLogs(t *testing.T, path string, formatVersion byte) {
+// Commit cea17701 wrote these logs in its simulation and unit tests. They cover each shape of command that occurred there.
+func TestFormat4LogsReplayExactly(t *testing.T) { replayLogs(t, "testdata/format4_logs.gz", 4, 109) }
+
+// replayLogs checks the logs of an earlier release. Each is a snapshot, commands, and the digest of the result code and
+// the snapshot after every command.
+func replayLogs(t *testing.T, path string, formatVersion byte, logCount int) {
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
@@ -33,7 +37,7 @@ func replayLogs(t *testing.T, path string, formatVersion byte) {
 	encoded, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	logs := splitRecords(t, encoded)
-	require.Len(t, logs, 24)
+	require.Len(t, logs, logCount)
 	for index, log := range logs {
 		records, f, digest := splitRecords(t, log), fixture{registry.New(), t}, sha256.New()
 		require.NoError(t, f.Restore(records[0]))

@@ -8,12 +8,19 @@ import (
 
 func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	role, instance := command.Role, command.Instance
-	previous := m.session.getParticipant(role)
+	previous, wasAwaited := m.session.getParticipant(role), m.session.AwaitsReturn(role)
+	tokenResult := m.registry.checkToken(m.session, command)
 	switch {
 	case m.session.IsCurrentInstance(role, instance.Id):
+		if wasAwaited && tokenResult.Code != wire.Result_APPLIED {
+			return tokenResult
+		} else if wasAwaited {
+			m.recordReturn(role)
+		}
 		if m.session.NeedsStartTime(role) && command.AgeMs != nil {
 			m.recordStartTime(previous, command)
 		}
+		m.nameStore(previous, instance)
 		return applied
 	case previous != nil && previous.hasReplaced(command):
 		return instanceReplaced
@@ -21,10 +28,12 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		return sessionEnded
 	case command.WasRegistered:
 		return instanceNotFound
-	case m.session.isTokenRevoked(command):
-		return tokenRevoked
+	case tokenResult.Code != wire.Result_APPLIED:
+		return tokenResult
+	case role == m.session.SfuRole && command.Subject != SFUSubject:
+		return roleReserved
 	}
-	if result := previous.checkStartOrder(command, m.format, m.timeMs); result.Code != wire.Result_APPLIED {
+	if result := previous.checkStartOrder(command, m.format, m.readStartClock()); result.Code != wire.Result_APPLIED {
 		return result
 	}
 	participant := &Participant{Subject: command.Subject, Peer: &wire.Peer{
@@ -32,13 +41,16 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 		Generation: previous.GetPeer().GetGeneration() + 1, Intent: previous.GetPeer().GetIntent(),
 	}}
 	m.recordStartTime(participant, command)
-	if m.format > format1 {
+	if !m.rules.omitsRequiredGeneration {
+		participant.Peer.RequiredGeneration = new(m.session.findRequiredGeneration(previous, instance))
+	}
+	if !m.rules.omitsRegisteredVersion {
 		participant.RegisteredVersion = m.version
 	}
-	if m.format >= format3 {
+	if !m.rules.omitsSite {
 		participant.Site = command.Site
 	}
-	if m.format >= format4 {
+	if !m.rules.ignoresTokenAge {
 		m.session.MaxTokenIssuedAt = max(m.session.MaxTokenIssuedAt, command.TokenIssuedAt)
 	}
 	if previous != nil {
@@ -46,21 +58,22 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 			previous.listInstances(), func(old *wire.Instance) bool { return outranks(instance, old) },
 		)
 		participant.Replaced = replaced[max(0, len(replaced)-maxReplacedCount):]
-		if previous.Peer.Instance.StoreId != instance.StoreId {
-			m.abandonTransfersOfStore(role)
-		} else {
+		if previous.Peer.Instance.StoreId == instance.StoreId {
 			participant.LastFreezeSequence = previous.LastFreezeSequence
 		}
 	}
+	m.recordStore(participant, previous.getKnownStoreID())
 	if role == wire.Role_FIELD {
 		m.session.Field = participant
 	} else {
 		m.session.Expert = participant
-		if m.expertReplaced(); m.format >= format4 && m.session.RecoveredEpoch != 0 {
-			m.loadFreezeLog().HasEarlierPicture = true
-		}
+		m.observeRegistration(previous)
 	}
-	m.session.ActiveClockMs = m.clockMs
+	if wasAwaited {
+		m.recordReturn(role)
+	}
+	m.markActive(role)
+	m.recordJoin(role, instance)
 	m.markChanged(&participant.Version)
 	return applied
 }

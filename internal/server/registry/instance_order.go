@@ -20,10 +20,20 @@ func (s *Session) AwaitsStartTime(command *Command) bool {
 	if s == nil || s.HasEnded() || command.Register.WasRegistered {
 		return false
 	}
-	current := s.getParticipant(command.Register.Role)
-	return current.checkStartOrder(command.Register, format(command.FormatVersion), command.TimeMs).Code == wire.Result_QUEUED &&
+	current, timeMs := s.getParticipant(command.Register.Role), command.getRules().selectStartClock(command.TimeMs, command.ClockOffsetMs)
+	return current.checkStartOrder(command.Register, format(command.FormatVersion), timeMs).Code == wire.Result_QUEUED &&
 		!current.hasReplaced(command.Register)
 }
+
+// selectStartClock returns the time of a command on the clock that dates starts. A step of one node's wall clock does not move the shared one.
+func (r *formatRules) selectStartClock(timeMs, clockOffsetMs int64) int64 {
+	if r.ordersStartsByWallClock {
+		return timeMs
+	}
+	return timeMs - clockOffsetMs
+}
+
+func (m *mutation) readStartClock() int64 { return m.rules.selectStartClock(m.timeMs, m.clockOffsetMs) }
 
 // NeedsStartTime reports whether the current instance of role has yet to date its start.
 func (s *Session) NeedsStartTime(role wire.Role) bool {
@@ -34,7 +44,7 @@ func (s *Session) NeedsStartTime(role wire.Role) bool {
 // checkStartOrder decides whether the instance of command may replace that of p, which may be nil.
 func (p *Participant) checkStartOrder(command *RegisterInstance, version format, timeMs int64) Result {
 	switch {
-	case p == nil || version < format4 || !command.DatesStart || p.Peer.Instance.StoreId == command.Instance.StoreId:
+	case p == nil || version.getRules().ignoresStartOrder || !command.DatesStart || p.Peer.Instance.StoreId == command.Instance.StoreId:
 		return applied
 	case command.AgeMs == nil:
 		return startUnknown
@@ -51,7 +61,7 @@ func (p *Participant) checkStartOrder(command *RegisterInstance, version format,
 }
 
 func (m *mutation) recordStartTime(participant *Participant, command *RegisterInstance) {
-	if m.format >= format4 && command.DatesStart {
-		participant.StartedAtMs, participant.IsStartPending = m.timeMs-command.GetAgeMs(), command.AgeMs == nil
+	if !m.rules.ignoresStartOrder && command.DatesStart {
+		participant.StartedAtMs, participant.IsStartPending = m.readStartClock()-command.GetAgeMs(), command.AgeMs == nil
 	}
 }

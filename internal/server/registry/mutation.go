@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -12,8 +13,9 @@ type mutation struct {
 	registry *Registry
 	session  *Session
 	grant    *wire.Grant
-	// format selects the rules by which the command applies.
+	// format is that of the command, and rules are those of format.
 	format  format
+	rules   *formatRules
 	version uint64
 	timeMs  int64
 	clockMs uint64
@@ -25,18 +27,24 @@ type mutation struct {
 	sessionAgeMs int64
 	// clockOffsetMs is that of the command, or 0 before format 4.
 	clockOffsetMs int64
+	// clockID is that of the command, and evidence what it has observed of the expert's picture, or nil. Both need format 5.
+	clockID  uint32
+	evidence *wire.PictureEvidence
 	// outbox is nil unless the command records events.
 	outbox *outbox
 }
 
 func (r *Registry) beginMutation(session *Session, command *Command) *mutation {
 	m := &mutation{
-		registry: r, session: session, grant: session.Grant, format: format(command.FormatVersion),
+		registry: r, session: session, grant: session.Grant, format: format(command.FormatVersion), rules: command.getRules(),
 		version: session.Version + 1, timeMs: command.TimeMs, clockMs: r.clockMs, expertAgeMs: command.ExpertAgeMs,
 		freezeEstimate: command.FreezeEstimate, sessionAgeMs: command.SessionAgeMs,
 	}
-	if m.format >= format4 {
+	if !m.rules.ignoresClocks {
 		m.clockOffsetMs = command.ClockOffsetMs
+	}
+	if !m.rules.arbitratesFreezes {
+		m.clockID, m.evidence, m.freezeEstimate = command.ClockId, command.PictureEvidence, nil
 	}
 	if command.RecordEvents {
 		m.outbox = r.outbox
@@ -50,6 +58,15 @@ func (m *mutation) markChanged(partVersion *uint64) {
 }
 
 func (m *mutation) execute(command *Command) Result {
+	result := m.executeOperation(command)
+	if result.Code == wire.Result_APPLIED {
+		m.storeEvidence()
+		m.endDepartedSession()
+	}
+	return result
+}
+
+func (m *mutation) executeOperation(command *Command) Result {
 	switch {
 	case command.Create:
 		return applied
@@ -70,7 +87,7 @@ func (m *mutation) execute(command *Command) Result {
 	case command.SetDegraded != nil:
 		m.setDegraded(*command.SetDegraded, command.StatusReason)
 		return applied
-	case command.SetClosure != nil && m.format >= format4:
+	case command.SetClosure != nil && !m.rules.ignoresClosure:
 		return m.setClosure(command.SetClosure)
 	case command.SetAbsent != nil:
 		if m.session.Absent = *command.SetAbsent && m.session.Degraded; m.session.Absent {
@@ -80,8 +97,10 @@ func (m *mutation) execute(command *Command) Result {
 	case command.End != wire.Reason_NO_REASON:
 		m.endSession(command.End)
 		return applied
-	case command.FreezeEstimate != nil:
-		m.applyEstimate(command.FreezeEstimate)
+	case m.freezeEstimate != nil:
+		m.applyEstimate(m.freezeEstimate)
+		return applied
+	case m.evidence != nil:
 		return applied
 	}
 	return rejectAsInvalid(errors.New("the command has no operation"))
@@ -99,7 +118,7 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 	if result.Code != wire.Result_APPLIED {
 		return result
 	}
-	m.session.ActiveClockMs = m.clockMs
+	m.markActive(command.Role)
 	switch operation := command.Request.Operation.(type) {
 	case *wire.Request_BeginAttempt:
 		m.skipLostEpochs()
@@ -108,7 +127,7 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 		}
 	case *wire.Request_CompleteAttempt:
 		m.completeAttempt(operation.CompleteAttempt.Path)
-		m.discardLastPicture()
+		m.observeRecovery()
 	case *wire.Request_AddPath:
 		m.createPath(operation.AddPath.Kind, command)
 	case *wire.Request_DropPath:
@@ -116,7 +135,7 @@ func (m *mutation) executeRequest(command *PeerRequest) Result {
 	case *wire.Request_SetIntent:
 		m.setIntent(command.Role, operation.SetIntent)
 	case *wire.Request_RecordFreezes:
-		m.recordReportedFreezes(command.Role, operation.RecordFreezes)
+		m.observeReport(command.Role, operation.RecordFreezes)
 	case *wire.Request_ChangeTransfers:
 		return m.changeTransfers(command, operation.ChangeTransfers.GetChanges())
 	}
@@ -130,7 +149,9 @@ func (m *mutation) setIntent(role wire.Role, intent *wire.Intent) {
 	m.cancelListedTransfers()
 	m.pruneTransfers()
 	if intent.Left {
-		m.endSession(wire.Reason_USER_LEFT)
+		m.endSession(cmp.Or(m.session.DepartureReason, wire.Reason_USER_LEFT))
+	} else if intent.FinishesUploads && role.Other() == m.session.SfuRole {
+		m.endSessionAfterUploads(wire.Reason_USER_LEFT)
 	}
 }
 
@@ -142,7 +163,7 @@ func (m *mutation) setDegraded(isDegraded bool, reason wire.Reason) {
 		m.recordEvent(&Event{Kind: EventKind_SESSION_RECOVERED})
 		m.endOutage(m.grant.FindPath(wire.PathID(m.grant.ActivePath)).GetKind())
 		m.session.Absent = false
-		m.discardLastPicture()
+		m.observeRecovery()
 	}
 	m.session.Degraded = isDegraded
 }
@@ -150,9 +171,7 @@ func (m *mutation) setDegraded(isDegraded bool, reason wire.Reason) {
 func (m *mutation) endSession(reason wire.Reason) {
 	m.session.EndReason, m.session.EndedAtMs, m.session.ActiveClockMs = reason, m.timeMs, m.clockMs
 	m.session.Degraded, m.session.Absent = false, false
-	if m.endOutage(wire.PathKind_NO_PATH_KIND); m.format >= format3 {
-		m.finishFreezes()
-	}
+	m.observeEnd()
 	m.endOpenAttempt(wire.Outcome_CANCELLED)
 	m.dropPaths(func(*wire.Path) bool { return true })
 	for _, transfer := range m.session.Transfers {
@@ -160,4 +179,5 @@ func (m *mutation) endSession(reason wire.Reason) {
 	}
 	m.pruneTransfers()
 	m.recordEvent(&Event{Kind: EventKind_SESSION_ENDED, Reason: reason})
+	m.recordDepartures()
 }

@@ -2,18 +2,17 @@ package registry
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
-	// MaxOutboxLength and maxOutboxSize, in encoded bytes, limit the unacknowledged events of a shard.
+	// MaxOutboxLength and maxOutboxSize, in encoded bytes, are the limits of a shard's unacknowledged events. The shard
+	// leader enforces them before it proposes a command, since a committed event must stay until it is delivered.
 	MaxOutboxLength = 1 << 15
 	maxOutboxSize   = 32 << 20
-	// A full outbox evicts the events of a session that has over twice sessionShareSize before any others. Formats 2 and 3
-	// refuse its transfer and freeze events above that size, and its status events above twice that, in a half full outbox.
+	// A session is over its share of the outbox at twice sessionShareSize.
 	sessionShareSize = 4 << 10
 )
 
@@ -49,33 +48,14 @@ func (o *outbox) addSize(sessionID string, size int) {
 	}
 }
 
-// trimLargestSession evicts the oldest sixteenth of the largest oversized session's events, its status events last.
-func (o *outbox) trimLargestSession() {
-	id := slices.MaxFunc(slices.Collect(maps.Keys(o.oversizedIDs)), func(a, b string) int {
-		return cmp.Or(cmp.Compare(o.sessionSizes[a], o.sessionSizes[b]), cmp.Compare(a, b))
-	})
-	targetSize := o.sessionSizes[id] * 15 / 16
-	for _, evictsStatus := range []bool{false, true} {
-		o.Events = slices.DeleteFunc(o.Events, func(event *Event) bool {
-			isStatus := event.Transfer == nil && event.Freeze == nil
-			isEvicted := event.SessionId == id && isStatus == evictsStatus && o.sessionSizes[id] > targetSize
-			if isEvicted {
-				o.addSize(id, -event.SizeVT())
-				o.EvictedCount++
-			}
-			return isEvicted
-		})
-	}
+// GetOutboxLoad returns how full an outbox with eventCount events of size encoded bytes is: 1 at either limit.
+func GetOutboxLoad(eventCount, size int) float64 {
+	return max(float64(eventCount)/MaxOutboxLength, float64(size)/maxOutboxSize)
 }
 
-// exceedsShare reports whether a session's next event is dropped, so that it cannot evict those of others.
-func (o *outbox) exceedsShare(sessionID string, kind EventKind) bool {
-	if kind == EventKind_SESSION_ENDED || len(o.Events) < MaxOutboxLength/2 && o.size < maxOutboxSize/2 {
-		return false
-	}
-	size := o.sessionSizes[sessionID]
-	isStatus := kind == EventKind_SESSION_DEGRADED || kind == EventKind_SESSION_RECOVERED
-	return size >= 2*sessionShareSize || size >= sessionShareSize && !isStatus
+// MeasureOutbox returns the outbox's load, and whether the session id has more than its share of it.
+func (r *Registry) MeasureOutbox(id string) (load float64, isOverShare bool) {
+	return GetOutboxLoad(len(r.outbox.Events), r.outbox.size), r.outbox.oversizedIDs[id]
 }
 
 // CopyOutbox returns a copy that later commands do not change. The caller must not modify its events.
@@ -88,28 +68,18 @@ func (r *Registry) CopyOutbox() *Outbox {
 	}
 }
 
-// recordEvent completes event and appends it to the outbox. A full outbox evicts its oldest event.
+// recordEvent completes event and appends it to the outbox.
 func (m *mutation) recordEvent(event *Event) {
 	outbox := m.outbox
 	if outbox == nil {
 		return
 	}
-	if m.format > format1 && m.format < format4 && outbox.exceedsShare(m.session.Id, event.Kind) {
-		outbox.EvictedCount++
+	if m.rules.evictsEvents && !outbox.makeSpace(m.rules, m.session.Id, event.Kind) {
 		return
-	}
-	for len(outbox.Events) == MaxOutboxLength || outbox.size >= maxOutboxSize {
-		if m.format >= format4 && len(outbox.oversizedIDs) > 0 {
-			outbox.trimLargestSession()
-			continue
-		}
-		outbox.addSize(outbox.Events[0].SessionId, -outbox.Events[0].SizeVT())
-		outbox.Events = outbox.Events[1:]
-		outbox.EvictedCount++
 	}
 	outbox.LastSequence++
 	event.Sequence, event.TimeMs = outbox.LastSequence, m.timeMs
-	event.SessionId, event.Epoch = m.session.Id, m.grant.Epoch
+	event.SessionId, event.Epoch, event.CallId = m.session.Id, m.grant.Epoch, m.session.CallId
 	outbox.Events = append(outbox.Events, event)
 	outbox.addSize(event.SessionId, event.SizeVT())
 }
@@ -118,7 +88,7 @@ func (m *mutation) recordTransferEvent(kind EventKind, transfer *wire.Transfer) 
 	recorded := &wire.Transfer{
 		Id: transfer.Id, Sender: transfer.Sender, File: transfer.File, State: transfer.State, Failure: transfer.Failure,
 	}
-	if m.format >= format3 {
+	if !m.rules.hasNoTransferConfirmation {
 		recorded.UnconfirmedSince = transfer.UnconfirmedSince
 	}
 	m.recordEvent(&Event{Kind: kind, SavedBytes: wire.Ranges(transfer.Saved).CountBytes(transfer.File), Transfer: recorded})

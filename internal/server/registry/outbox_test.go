@@ -49,14 +49,25 @@ func TestEventsAreRecordedOnlyOnRequest(t *testing.T) {
 	require.Empty(t, f.describeEvents())
 }
 
-func TestFullOutboxEvictsExpiryEventsInSessionOrder(t *testing.T) {
-	const excessCount = 3
+// expireSessions returns the outbox after the expiry of excessCount more sessions than it has space for.
+func expireSessions(excessCount int, formatVersion uint32) *registry.Outbox {
 	shard := registry.New()
 	for index := range registry.MaxOutboxLength + excessCount {
-		shard.Apply((&registry.Command{SessionId: fmt.Sprintf("s%06d", index), Create: true}).Encode())
+		shard.Apply((&registry.Command{SessionId: fmt.Sprintf("s%06d", index), Create: true, FormatVersion: formatVersion}).Encode())
 	}
-	shard.Apply((&registry.Command{RecordEvents: true, Sweep: &registry.Sweep{ElapsedMs: 1}}).Encode())
-	outbox := shard.CopyOutbox()
+	shard.Apply((&registry.Command{RecordEvents: true, Sweep: &registry.Sweep{ElapsedMs: 1}, FormatVersion: formatVersion}).Encode())
+	return shard.CopyOutbox()
+}
+
+func TestFullOutboxKeepsEveryEvent(t *testing.T) {
+	outbox := expireSessions(3, registry.FormatVersion)
+	require.Zero(t, outbox.EvictedCount)
+	require.Len(t, outbox.Events, registry.MaxOutboxLength+3)
+}
+
+func TestFullOutboxOfFormat4EvictsExpiryEventsInSessionOrder(t *testing.T) {
+	const excessCount = 3
+	outbox := expireSessions(excessCount, 4)
 	require.EqualValues(t, excessCount, outbox.EvictedCount)
 	require.Len(t, outbox.Events, registry.MaxOutboxLength)
 	require.Equal(t, "s000003", outbox.Events[0].SessionId)

@@ -14,6 +14,10 @@ func (m *mutation) createPath(kind wire.PathKind, command *PeerRequest) *wire.Pa
 	}
 	m.session.LastPathId++
 	path := &wire.Path{Id: m.session.LastPathId, Kind: kind}
+	if kind == wire.PathKind_RELAY {
+		path.IsDetour, m.grant.KeepsTwoRelays = command.IsDetour, m.grant.KeepsTwoRelays || command.KeepsTwoRelays
+		m.grant.KeepsThirdRelay = m.grant.KeepsThirdRelay || command.KeepsThirdRelay
+	}
 	applyRates(path, command.RelayRates)
 	placement.Config.Id, placement.Config.Kind = path.Id, kind
 	m.grant.Paths = append(m.grant.Paths, path)
@@ -30,19 +34,40 @@ func applyRates(path *wire.Path, rates *RelayRates) {
 }
 
 // putPathInUse puts the path pathID in use, or a new one if pathID is 0, and
-// returns its ID. It drops the other paths of kind, except the active one.
+// returns its ID. It drops the other paths of kind, except the active one and the other standby.
 func (m *mutation) putPathInUse(kind wire.PathKind, pathID uint32, command *PeerRequest) uint32 {
 	used := m.grant.FindPath(wire.PathID(pathID))
+	var otherStandby *wire.Path
 	if used == nil {
 		used = m.createPath(kind, command)
 	} else {
 		applyRates(used, command.RelayRates)
+		if other := m.findOtherRelay(used); !other.GetInUse() {
+			otherStandby = other
+		}
 	}
 	used.InUse = true
-	m.dropPaths(
-		func(path *wire.Path) bool { return path.Kind == kind && path != used && path.Id != m.grant.ActivePath },
-	)
+	m.dropPaths(func(path *wire.Path) bool {
+		return path.Kind == kind && path != used && path != otherStandby && path.Id != m.grant.ActivePath
+	})
 	return used.Id
+}
+
+// findOtherRelay returns the newest usable relay path besides first and the active path, if the session keeps two besides that.
+func (m *mutation) findOtherRelay(first *wire.Path) (other *wire.Path) {
+	standbyCount := m.grant.GetMaxRelayCount()
+	if m.grant.FindPath(wire.PathID(m.grant.ActivePath)).GetKind() == wire.PathKind_RELAY {
+		standbyCount--
+	}
+	if standbyCount < 2 {
+		return nil
+	}
+	for _, path := range m.grant.Paths {
+		if path != first && path.Id != m.grant.ActivePath && path.Kind == wire.PathKind_RELAY && !path.Retired {
+			other = path
+		}
+	}
+	return other
 }
 
 // rebuildPaths is the side effect of a rejoin. Without a relay, it creates the direct path only.
@@ -61,21 +86,22 @@ func (m *mutation) rebuildPaths(command *PeerRequest, admitsInstance bool) {
 	}
 }
 
-// activatePath keeps the path pathID. The newest other relay path stays as a
-// spare, and so do the newest direct path of a relayed session and a relay path evidenceID, which carries the session.
+// activatePath keeps the path pathID. The newest other relay path stays as a spare, and so do the newest direct path of
+// a relayed session, the other standby, and a relay path evidenceID, which carries the session.
 func (m *mutation) activatePath(pathID, evidenceID uint32) {
 	active := m.grant.FindPath(wire.PathID(pathID))
 	m.grant.ActivePath, m.grant.PreferredPath = pathID, pathID
 	spares := map[wire.PathKind]*wire.Path{}
 	for _, path := range m.grant.Paths {
-		isSecondStandby := m.format != format1 && path != active && path.Kind == wire.PathKind_RELAY && !path.Retired
+		isSecondStandby := !m.rules.keepsOneStandby && path != active && path.Kind == wire.PathKind_RELAY && !path.Retired
 		if path.Kind != active.Kind || isSecondStandby {
 			spares[path.Kind], path.InUse = path, false
 		}
 	}
+	otherStandby := m.findOtherRelay(spares[wire.PathKind_RELAY])
 	m.dropPaths(func(path *wire.Path) bool {
-		carriesSession := m.format >= format4 && path.Id == evidenceID && path.Kind == wire.PathKind_RELAY
-		return path != active && path != spares[path.Kind] && !carriesSession
+		carriesSession := !m.rules.dropsRelayPathOfEvidence && path.Id == evidenceID && path.Kind == wire.PathKind_RELAY
+		return path != active && path != spares[path.Kind] && path != otherStandby && !carriesSession
 	})
 }
 

@@ -24,7 +24,7 @@ func (s *Session) checkRequest(command *PeerRequest, version format) Result {
 	if !s.IsCurrentInstance(command.Role, command.InstanceId) {
 		return instanceReplaced
 	}
-	if err := validateOperation(request); err != nil {
+	if err := validateOperation(request, version.getRules()); err != nil {
 		return rejectAsInvalid(err)
 	}
 	if s.HasEnded() && request.GetRecordFreezes() == nil {
@@ -101,8 +101,11 @@ func (s *Session) checkCompleteAttempt(role wire.Role, pathID uint32, version fo
 	if s.Grant.Outcome != wire.Outcome_OPEN {
 		return rejectAsStale("the attempt has ended")
 	}
-	if path := s.Grant.FindPath(wire.PathID(pathID)); version == format1 && path != nil && !path.InUse {
+	if path := s.Grant.FindPath(wire.PathID(pathID)); version.getRules().completesOnlyOnPathInUse && path != nil && !path.InUse {
 		return rejectAsStale("the path is not in use")
+	}
+	if wire.PathID(pathID).IsFromTicket() && s.IsAdmitted(role) && !version.getRules().rejectsTicketPaths {
+		return applied
 	}
 	return s.checkPathAccess(role, pathID)
 }
@@ -124,7 +127,7 @@ func (s *Session) checkAddPath(add *wire.AddPath, version format) Result {
 	if !s.areBothAdmitted() {
 		return notAdmitted
 	}
-	if !s.Grant.AcceptsSparePath(add.Kind) || version < format4 && s.Grant.HasSparePath(add.Kind) {
+	if !s.Grant.AcceptsSparePath(add.Kind) || version.getRules().allowsOneSparePathPerKind && s.Grant.HasSparePath(add.Kind) {
 		return rejectAsStale("the session has a spare path of that kind")
 	}
 	return applied

@@ -12,7 +12,7 @@ import (
 )
 
 // offerFiles offers the IDs from 1 to count, with events.
-func (f fixture) offerFiles(count uint64, metadataSize int) {
+func (f fixture) offerFiles(count uint64, metadataSize int, formatVersion uint32) {
 	for first := uint64(1); first <= count; first += 500 {
 		var changes []*wire.TransferChange
 		for id := first; id < first+500; id++ {
@@ -20,21 +20,21 @@ func (f fixture) offerFiles(count uint64, metadataSize int) {
 			changes[id-first].Offer.Metadata = make([]byte, metadataSize)
 		}
 		command := f.buildCommand(field, 1, registrytest.NewChanges(changes...))
-		command.RecordEvents = true
+		command.RecordEvents, command.FormatVersion = true, formatVersion
 		require.Equal(f.t, wire.Result_APPLIED, f.applyCommand(command).Code)
 	}
 }
 
-func TestOffersOfOneSessionEvictNoOtherEventAndStayWithinOneMessage(t *testing.T) {
+func TestFormat4OffersOfOneSessionEvictNoOtherEventAndStayWithinOneMessage(t *testing.T) {
 	for _, metadataSize := range []int{0, 1024} {
 		f := newFixture(t)
 		f.Apply((&registry.Command{SessionId: "other", Create: true}).Encode())
 		f.Apply((&registry.Command{SessionId: "other", SetDegraded: new(true), RecordEvents: true}).Encode())
-		f.offerFiles(2*registry.MaxOutboxLength, metadataSize)
+		f.offerFiles(2*registry.MaxOutboxLength, metadataSize, 4)
 		require.NoError(t, f.Restore(f.takeSnapshot()))
-		f.Apply((&registry.Command{SessionId: "other", SetDegraded: new(false), RecordEvents: true}).Encode())
+		f.Apply((&registry.Command{SessionId: "other", SetDegraded: new(false), RecordEvents: true, FormatVersion: 4}).Encode())
 		require.Less(t, f.getSession().BuildUpdate(0).SizeVT(), wire.MaxServerMessageSize/2)
-		f.applyCommand(&registry.Command{End: wire.Reason_OPERATOR_ENDED, RecordEvents: true})
+		f.applyCommand(&registry.Command{End: wire.Reason_OPERATOR_ENDED, RecordEvents: true, FormatVersion: 4})
 
 		outbox := f.CopyOutbox()
 		events := outbox.Events
@@ -50,16 +50,16 @@ func TestOffersOfOneSessionEvictNoOtherEventAndStayWithinOneMessage(t *testing.T
 
 func TestOfferBeyondTheSendersMetadataLimitFails(t *testing.T) {
 	f := newFixture(t)
-	f.offerFiles(2000, 1024)
+	f.offerFiles(2000, 1024, registry.FormatVersion)
 	transfers := f.getSession().Transfers
 	require.Empty(t, transfers[1900].Failure)
 	require.Contains(t, transfers[1999].Failure, "bytes of names and metadata")
 }
 
-func TestNoEventIsDroppedBeforeTheOutboxIsFull(t *testing.T) {
+func TestNoFormat4EventIsDroppedBeforeTheOutboxIsFull(t *testing.T) {
 	f := newFixture(t)
 	// Each offer beyond the sender's limit gives two events.
-	f.offerFiles(15_000, 0)
+	f.offerFiles(15_000, 0, 4)
 	outbox := f.CopyOutbox()
 	require.Zero(t, outbox.EvictedCount)
 	require.Greater(t, len(outbox.Events), registry.MaxOutboxLength*3/4)

@@ -39,7 +39,7 @@ type Result struct {
 	Message string
 	// Error is set if the command's session or instance is not current.
 	Error wire.ErrorCode
-	// SweptSessionIDs lists, sorted, the sessions that a sweep ended or deleted.
+	// SweptSessionIDs lists the sessions that a sweep ended or deleted, sorted, or that the change of a call created or ended.
 	SweptSessionIDs []string
 }
 
@@ -86,19 +86,25 @@ type Registry struct {
 	outbox          *outbox
 	// restoration is nil unless the shard has received part of a backup.
 	restoration *Restoration
+	// restoredAt is that of Snapshot.
+	restoredAt  int64
 	preparation snapshotPreparation
 	// tombstones is that of Snapshot.
 	tombstones []byte
 	// unconfirmedTransfers is that of Snapshot, and has unconfirmedIDCount IDs in all.
 	unconfirmedTransfers []*UnconfirmedTransfers
 	unconfirmedIDCount   int
+	// freezesCompleteSinceMs is that of Snapshot.
+	freezesCompleteSinceMs int64
+	admission              admissionRecord
+	calls                  map[string]*Call
 }
 
 // New returns an empty registry.
 func New() *Registry {
 	return &Registry{
 		format: format2, sessions: map[string]*Session{}, packed: newPackedSessions(), outbox: newOutbox(nil),
-		transferIndexes: map[*Session]*transferIndex{}, idle: map[string]idleSession{},
+		transferIndexes: map[*Session]*transferIndex{}, idle: map[string]idleSession{}, calls: map[string]*Call{},
 	}
 }
 
@@ -145,7 +151,7 @@ func (r *Registry) Apply(encoded []byte) any {
 	r.preparation.invalidateEncodings(command)
 	result := r.executeCommand(command)
 	r.encodeIdleSessions(idleChecksPerCommand)
-	if result.Code == wire.Result_APPLIED && command.Sweep == nil {
+	if result.Code == wire.Result_APPLIED && command.Sweep == nil && command.ChangeCall == nil {
 		return boxedApplied
 	}
 	return result
@@ -159,10 +165,16 @@ func (r *Registry) executeCommand(command *Command) Result {
 		return r.sweep(command)
 	}
 	if command.MarkRollback {
-		return r.markRollback(uint64(max(command.TimeMs, 0)))
+		return r.markRollback(command)
+	}
+	if r.admission.applyCommand(command) {
+		return applied
 	}
 	if command.Restore != nil {
-		return r.restoreChunk(command.Restore, uint64(max(command.TimeMs, 0)))
+		return r.restoreChunk(command)
+	}
+	if command.ChangeCall != nil {
+		return r.changeCall(command)
 	}
 	if len(command.AcknowledgedEvents) > 0 {
 		return r.outbox.deleteEvents(command.AcknowledgedEvents)
@@ -174,29 +186,40 @@ func (r *Registry) executeCommand(command *Command) Result {
 		if !mayCreate {
 			return sessionNotFound
 		}
-		session = &Session{
-			Id: command.SessionId, Version: 1, Grant: &wire.Grant{Version: 1},
-			CreatedAtMs: command.TimeMs, ActiveClockMs: r.clockMs, MinTokenIssuedAt: r.findMinTokenIssuedAt(command.SessionId),
+		if wire.IsLegID(command.SessionId) && !command.getRules().hasNoCalls {
+			return legIDReserved
 		}
-		if session.isTokenRevoked(command.Register) {
-			return tokenRevoked
-		}
-		if format(command.FormatVersion) >= format4 {
-			if session.CreatedClockMs = r.clockMs; command.ClockOffsetMs != 0 {
-				session.Freezes = &FreezeLog{CreatedClockOffsetMs: command.ClockOffsetMs}
-			}
+		session = r.buildSession(command.SessionId, command)
+		if result := r.checkToken(session, command.Register); result.Code != wire.Result_APPLIED {
+			return result
 		}
 		r.addSession(session)
 	} else if command.Create {
 		return rejectAsStale("the session exists")
 	}
+	session.FieldRegion = cmp.Or(session.FieldRegion, command.FieldRegion)
 	return r.beginMutation(session, command).execute(command)
+}
+
+// buildSession returns the session id as command creates it.
+func (r *Registry) buildSession(id string, command *Command) *Session {
+	session := &Session{
+		Id: id, Version: 1, Grant: &wire.Grant{Version: 1},
+		CreatedAtMs: command.TimeMs, ActiveClockMs: r.clockMs, MinTokenIssuedAt: r.findMinTokenIssuedAt(id),
+	}
+	if !command.getRules().ignoresClocks {
+		session.CreatedClockId = command.ClockId
+		if session.CreatedClockMs = r.clockMs; command.ClockOffsetMs != 0 {
+			session.Freezes = &FreezeLog{CreatedClockOffsetMs: command.ClockOffsetMs}
+		}
+	}
+	return session
 }
 
 // recordIdleTimeout restarts all idle times if the timeout of a sweep is lower than the last, or if that is unknown.
 // Presence is written once in a fraction of the timeout, so the earlier marks are too coarse for the new one.
 func (r *Registry) recordIdleTimeout(command *Command) {
-	if format(command.FormatVersion) < format4 {
+	if command.getRules().ignoresIdleTimeoutChange {
 		return
 	}
 	if r.idleTimeoutMs == 0 || command.Sweep.IdleTimeoutMs < r.idleTimeoutMs {
@@ -216,7 +239,7 @@ func (r *Registry) sweep(command *Command) Result {
 	}
 	r.clockMs += sweep.ElapsedMs
 	for _, id := range sweep.ActiveSessionIds {
-		if session := r.decodeUnlessPacked(id); session != nil && !session.HasEnded() {
+		if session := r.decodeUnlessPacked(id); session != nil && !session.HasEnded() && !session.hasDeparted() {
 			session.ActiveClockMs = r.clockMs
 		}
 	}

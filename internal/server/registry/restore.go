@@ -6,7 +6,8 @@ import (
 )
 
 // restoreChunk collects a backup in an empty shard. Repeating the chunks of a complete restore changes nothing.
-func (r *Registry) restoreChunk(chunk *RestoreChunk, timeMs uint64) Result {
+func (r *Registry) restoreChunk(command *Command) Result {
+	chunk := command.Restore
 	isSameBackup := r.restoration != nil && bytes.Equal(r.restoration.Digest, chunk.Digest)
 	if r.countSessions() > 0 || len(r.outbox.Events) > 0 {
 		if isSameBackup && len(r.restoration.Received) == 0 {
@@ -28,12 +29,13 @@ func (r *Registry) restoreChunk(chunk *RestoreChunk, timeMs uint64) Result {
 		return applied
 	}
 	// A replica of an earlier release would reject a later format, so all do.
+	admission := r.admission
 	err := r.restoreSnapshot(r.restoration.Received, r.format)
-	if r.restoration = nil; err != nil {
+	if r.restoration, r.admission = nil, admission; err != nil {
 		return rejectAsInvalid(err)
 	}
 	r.restoration = &Restoration{Digest: chunk.Digest}
-	return r.markRollback(timeMs)
+	return r.markRollback(command)
 }
 
 // GetRestoreProgress reports whether the shard has received any part of a backup, and whether it has received all of it.

@@ -44,9 +44,13 @@ func (s *Session) BuildUpdate(baseVersion uint64) *wire.Update {
 
 func (s *Session) buildUpdateWithoutTransfers(baseVersion uint64) *wire.Update {
 	update := &wire.Update{BaseVersion: min(baseVersion, s.Version), Version: s.Version, EndReason: s.EndReason}
-	update.LostCancellations = s.LostCancellations
+	update.DepartureReason = s.DepartureReason
+	update.LostCancellations, update.ApprovedTransfers = s.LostCancellations, s.ApprovedTransfers
 	if s.Grant.Version > baseVersion {
 		update.Grant = s.Grant
+	}
+	if s.Legs.GetVersion() > baseVersion {
+		update.Legs = s.Legs
 	}
 	for _, placement := range s.Placements {
 		if placement.Version > baseVersion {

@@ -17,7 +17,10 @@ func (r *Registry) Snapshot() ([]byte, error) {
 	prefix, _ := (&Snapshot{FormatVersion: uint32(r.format), ClockMs: r.clockMs}).MarshalVT()
 	suffix, _ := (&Snapshot{
 		Outbox: r.outbox.Outbox, Restoration: r.restoration, IdleTimeoutMs: r.idleTimeoutMs, IdleLoweredClockMs: r.idleLoweredClockMs,
-		Tombstones: r.tombstones, UnconfirmedTransfers: r.unconfirmedTransfers,
+		Tombstones: r.tombstones, UnconfirmedTransfers: r.unconfirmedTransfers, RestoredAt: r.restoredAt,
+		FreezesCompleteSinceMs: r.freezesCompleteSinceMs,
+		AdmissionShard:         r.admission.shard, HasLongAdmissionLease: r.admission.hasLongLease,
+		Calls: r.ListCalls(),
 	}).MarshalVT()
 	ids := r.ListSessionIDs()
 	sessions, totalSize := make([][]byte, len(ids)), len(suffix)
@@ -65,7 +68,13 @@ func (r *Registry) restoreSnapshot(encoded []byte, maxFormat format) error {
 	r.idleTimeoutMs, r.idleLoweredClockMs = snapshot.IdleTimeoutMs, snapshot.IdleLoweredClockMs
 	r.sessions, r.packed, r.tombstones = map[string]*Session{}, newPackedSessions(), snapshot.Tombstones
 	r.idle, r.idleChecks, r.preparation = map[string]idleSession{}, nil, snapshotPreparation{}
+	r.restoredAt, r.admission = snapshot.RestoredAt, admissionRecord{snapshot.AdmissionShard, snapshot.HasLongAdmissionLease}
+	r.freezesCompleteSinceMs = snapshot.FreezesCompleteSinceMs
 	clear(r.transferIndexes)
+	clear(r.calls)
+	for _, call := range snapshot.Calls {
+		r.calls[call.Id] = call
+	}
 	r.unconfirmedTransfers, r.unconfirmedIDCount = nil, 0
 	for _, list := range snapshot.UnconfirmedTransfers {
 		r.addUnconfirmedTransfers(list)

@@ -17,37 +17,100 @@ import (
 // of instances depend on them, and a new leader continues a deadline from Attempt.started_at_ms.
 // Fields named *_clock_ms are readings of the shard clock.
 
+type Topology int32
+
+const (
+	Topology_NO_TOPOLOGY Topology = 0
+	// Two participants share one session, which is encrypted end to end.
+	Topology_TOPOLOGY_DIRECT Topology = 1
+	// Each participant has a session with the SFU.
+	Topology_TOPOLOGY_SFU Topology = 2
+	// As TOPOLOGY_SFU, but a direct leg carries the call while only a technician and one expert are present.
+	Topology_TOPOLOGY_AUTO Topology = 3
+)
+
+// Enum value maps for Topology.
+var (
+	Topology_name = map[int32]string{
+		0: "NO_TOPOLOGY",
+		1: "TOPOLOGY_DIRECT",
+		2: "TOPOLOGY_SFU",
+		3: "TOPOLOGY_AUTO",
+	}
+	Topology_value = map[string]int32{
+		"NO_TOPOLOGY":     0,
+		"TOPOLOGY_DIRECT": 1,
+		"TOPOLOGY_SFU":    2,
+		"TOPOLOGY_AUTO":   3,
+	}
+)
+
+func (x Topology) Enum() *Topology {
+	p := new(Topology)
+	*p = x
+	return p
+}
+
+func (x Topology) String() string {
+	name, valid := Topology_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 type EventKind int32
 
 const (
-	EventKind_NO_EVENT_KIND     EventKind = 0
-	EventKind_SESSION_DEGRADED  EventKind = 1
-	EventKind_SESSION_RECOVERED EventKind = 2
-	EventKind_SESSION_ENDED     EventKind = 3
-	EventKind_TRANSFER_FINISHED EventKind = 4
-	EventKind_FREEZE_RECORDED   EventKind = 5
-	EventKind_TRANSFER_OFFERED  EventKind = 6
+	EventKind_NO_EVENT_KIND      EventKind = 0
+	EventKind_SESSION_DEGRADED   EventKind = 1
+	EventKind_SESSION_RECOVERED  EventKind = 2
+	EventKind_SESSION_ENDED      EventKind = 3
+	EventKind_TRANSFER_FINISHED  EventKind = 4
+	EventKind_FREEZE_RECORDED    EventKind = 5
+	EventKind_TRANSFER_OFFERED   EventKind = 6
+	EventKind_SESSION_RESTORED   EventKind = 7
+	EventKind_FREEZE_REVISED     EventKind = 8
+	EventKind_FREEZE_WITHDRAWN   EventKind = 9
+	EventKind_PARTICIPANT_JOINED EventKind = 20
+	EventKind_PARTICIPANT_LEFT   EventKind = 21
+	EventKind_CALL_ENDED         EventKind = 22
+	EventKind_FILE_STORED        EventKind = 130
 )
 
 // Enum value maps for EventKind.
 var (
 	EventKind_name = map[int32]string{
-		0: "NO_EVENT_KIND",
-		1: "SESSION_DEGRADED",
-		2: "SESSION_RECOVERED",
-		3: "SESSION_ENDED",
-		4: "TRANSFER_FINISHED",
-		5: "FREEZE_RECORDED",
-		6: "TRANSFER_OFFERED",
+		0:   "NO_EVENT_KIND",
+		1:   "SESSION_DEGRADED",
+		2:   "SESSION_RECOVERED",
+		3:   "SESSION_ENDED",
+		4:   "TRANSFER_FINISHED",
+		5:   "FREEZE_RECORDED",
+		6:   "TRANSFER_OFFERED",
+		7:   "SESSION_RESTORED",
+		8:   "FREEZE_REVISED",
+		9:   "FREEZE_WITHDRAWN",
+		20:  "PARTICIPANT_JOINED",
+		21:  "PARTICIPANT_LEFT",
+		22:  "CALL_ENDED",
+		130: "FILE_STORED",
 	}
 	EventKind_value = map[string]int32{
-		"NO_EVENT_KIND":     0,
-		"SESSION_DEGRADED":  1,
-		"SESSION_RECOVERED": 2,
-		"SESSION_ENDED":     3,
-		"TRANSFER_FINISHED": 4,
-		"FREEZE_RECORDED":   5,
-		"TRANSFER_OFFERED":  6,
+		"NO_EVENT_KIND":      0,
+		"SESSION_DEGRADED":   1,
+		"SESSION_RECOVERED":  2,
+		"SESSION_ENDED":      3,
+		"TRANSFER_FINISHED":  4,
+		"FREEZE_RECORDED":    5,
+		"TRANSFER_OFFERED":   6,
+		"SESSION_RESTORED":   7,
+		"FREEZE_REVISED":     8,
+		"FREEZE_WITHDRAWN":   9,
+		"PARTICIPANT_JOINED": 20,
+		"PARTICIPANT_LEFT":   21,
+		"CALL_ENDED":         22,
+		"FILE_STORED":        130,
 	}
 )
 
@@ -82,6 +145,16 @@ type Snapshot struct {
 	Tombstones []byte `protobuf:"bytes,16,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// For the newest of the tombstones whose last byte is 1 or 2, oldest first.
 	UnconfirmedTransfers []*UnconfirmedTransfers `protobuf:"bytes,40,rep,name=unconfirmed_transfers,json=unconfirmedTransfers,proto3" json:"unconfirmedTransfers,omitempty"`
+	// From format 5: the Unix time, in seconds, of the latest restore or forced start. No earlier token joins a session.
+	RestoredAt int64 `protobuf:"varint,70,opt,name=restored_at,json=restoredAt,proto3" json:"restoredAt,omitempty"`
+	// From format 5: the Unix time before which a deletion or a rollback may have removed freeze records.
+	FreezesCompleteSinceMs int64 `protobuf:"varint,60,opt,name=freezes_complete_since_ms,json=freezesCompleteSinceMs,proto3" json:"freezesCompleteSinceMs,omitempty"`
+	// From format 5: the shard whose leader this shard endorses as the admission leader. A restore does not change it.
+	AdmissionShard *uint32 `protobuf:"varint,90,opt,name=admission_shard,json=admissionShard,proto3,oneof" json:"admissionShard,omitempty"`
+	// From format 5: this shard's leader may grant admissions for a whole lease after a confirmation, so its successor waits that long.
+	HasLongAdmissionLease bool `protobuf:"varint,91,opt,name=has_long_admission_lease,json=hasLongAdmissionLease,proto3" json:"hasLongAdmissionLease,omitempty"`
+	// From format 5, sorted by ID.
+	Calls []*Call `protobuf:"bytes,80,rep,name=calls,proto3" json:"calls,omitempty"`
 }
 
 func (x *Snapshot) Reset() {
@@ -149,6 +222,41 @@ func (x *Snapshot) GetTombstones() []byte {
 func (x *Snapshot) GetUnconfirmedTransfers() []*UnconfirmedTransfers {
 	if x != nil {
 		return x.UnconfirmedTransfers
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRestoredAt() int64 {
+	if x != nil {
+		return x.RestoredAt
+	}
+	return 0
+}
+
+func (x *Snapshot) GetFreezesCompleteSinceMs() int64 {
+	if x != nil {
+		return x.FreezesCompleteSinceMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetAdmissionShard() uint32 {
+	if x != nil && x.AdmissionShard != nil {
+		return *x.AdmissionShard
+	}
+	return 0
+}
+
+func (x *Snapshot) GetHasLongAdmissionLease() bool {
+	if x != nil {
+		return x.HasLongAdmissionLease
+	}
+	return false
+}
+
+func (x *Snapshot) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
 	}
 	return nil
 }
@@ -251,11 +359,27 @@ type Session struct {
 	MaxTokenIssuedAt int64 `protobuf:"varint,23,opt,name=max_token_issued_at,json=maxTokenIssuedAt,proto3" json:"maxTokenIssuedAt,omitempty"`
 	// The shard clock at the creation; 0 before format 4.
 	CreatedClockMs uint64 `protobuf:"varint,28,opt,name=created_clock_ms,json=createdClockMs,proto3" json:"createdClockMs,omitempty"`
+	// From format 5: Command.clock_id at the creation.
+	CreatedClockId uint32 `protobuf:"fixed32,50,opt,name=created_clock_id,json=createdClockId,proto3" json:"createdClockId,omitempty"`
 	// From format 4: the sorted IDs of the completed and of the cancelled transfers whose records have been pruned.
 	PrunedCompletions   []*PrunedCompletions `protobuf:"bytes,40,rep,name=pruned_completions,json=prunedCompletions,proto3" json:"prunedCompletions,omitempty"`
 	PrunedCancellations []uint64             `protobuf:"fixed64,41,rep,packed,name=pruned_cancellations,json=prunedCancellations,proto3" json:"prunedCancellations,omitempty"`
 	// That of Update, sorted.
 	LostCancellations []uint64 `protobuf:"fixed64,42,rep,packed,name=lost_cancellations,json=lostCancellations,proto3" json:"lostCancellations,omitempty"`
+	// That of Update, sorted.
+	ApprovedTransfers []uint64 `protobuf:"fixed64,70,rep,packed,name=approved_transfers,json=approvedTransfers,proto3" json:"approvedTransfers,omitempty"`
+	// From format 5: the first Command.field_region.
+	FieldRegion string `protobuf:"bytes,60,opt,name=field_region,json=fieldRegion,proto3" json:"fieldRegion,omitempty"`
+	// From format 5: the call that the session is a leg of, or "". The call is in the same shard.
+	CallId string `protobuf:"bytes,80,opt,name=call_id,json=callId,proto3" json:"callId,omitempty"`
+	// The role that the call's SFU takes in this leg. It is NO_ROLE if both peers are devices.
+	SfuRole wire.Role `protobuf:"varint,81,opt,name=sfu_role,json=sfuRole,proto3" json:"sfuRole,omitempty"`
+	// That of Update.
+	DepartureReason wire.Reason `protobuf:"varint,130,opt,name=departure_reason,json=departureReason,proto3" json:"departureReason,omitempty"`
+	// Set exactly in a participant's primary leg to an SFU.
+	Legs *wire.CallLegs `protobuf:"bytes,140,opt,name=legs,proto3" json:"legs,omitempty"`
+	// The session is a standby or direct leg beside the primary ones. Its end is no departure.
+	IsSecondaryLeg bool `protobuf:"varint,141,opt,name=is_secondary_leg,json=isSecondaryLeg,proto3" json:"isSecondaryLeg,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -432,6 +556,13 @@ func (x *Session) GetCreatedClockMs() uint64 {
 	return 0
 }
 
+func (x *Session) GetCreatedClockId() uint32 {
+	if x != nil {
+		return x.CreatedClockId
+	}
+	return 0
+}
+
 func (x *Session) GetPrunedCompletions() []*PrunedCompletions {
 	if x != nil {
 		return x.PrunedCompletions
@@ -451,6 +582,310 @@ func (x *Session) GetLostCancellations() []uint64 {
 		return x.LostCancellations
 	}
 	return nil
+}
+
+func (x *Session) GetApprovedTransfers() []uint64 {
+	if x != nil {
+		return x.ApprovedTransfers
+	}
+	return nil
+}
+
+func (x *Session) GetFieldRegion() string {
+	if x != nil {
+		return x.FieldRegion
+	}
+	return ""
+}
+
+func (x *Session) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *Session) GetSfuRole() wire.Role {
+	if x != nil {
+		return x.SfuRole
+	}
+	return wire.Role(0)
+}
+
+func (x *Session) GetDepartureReason() wire.Reason {
+	if x != nil {
+		return x.DepartureReason
+	}
+	return wire.Reason(0)
+}
+
+func (x *Session) GetLegs() *wire.CallLegs {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *Session) GetIsSecondaryLeg() bool {
+	if x != nil {
+		return x.IsSecondaryLeg
+	}
+	return false
+}
+
+// A set of sessions, from format 5. It ends with its last participant, and is deleted with its last session.
+type Call struct {
+	unknownFields []byte
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Rises with each change.
+	Version  uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Topology Topology `protobuf:"varint,3,opt,name=topology,proto3" json:"topology,omitempty"`
+	// In the order of their addition. One who has left stays until their session is deleted.
+	Participants []*CallParticipant `protobuf:"bytes,4,rep,name=participants,proto3" json:"participants,omitempty"`
+	// Absent until a participant has joined.
+	Sfu *SFUAssignment `protobuf:"bytes,5,opt,name=sfu,proto3" json:"sfu,omitempty"`
+	// The preferred region of the SFU, or "".
+	Region      string `protobuf:"bytes,6,opt,name=region,proto3" json:"region,omitempty"`
+	CreatedAtMs int64  `protobuf:"varint,7,opt,name=created_at_ms,json=createdAtMs,proto3" json:"createdAtMs,omitempty"`
+	// Serves the standby legs. It is absent until a second SFU has been available.
+	StandbySfu *SFUAssignment `protobuf:"bytes,140,opt,name=standby_sfu,json=standbySfu,proto3" json:"standbySfu,omitempty"`
+	// The secondary legs may not reflect the other fields until the next CallChange.
+	HasOutdatedLegs bool `protobuf:"varint,141,opt,name=has_outdated_legs,json=hasOutdatedLegs,proto3" json:"hasOutdatedLegs,omitempty"`
+	// That of the cluster. The IDs of secondary legs must map to the call's shard.
+	ShardCount uint32 `protobuf:"varint,142,opt,name=shard_count,json=shardCount,proto3" json:"shardCount,omitempty"`
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Call) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Call) GetTopology() Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return Topology_NO_TOPOLOGY
+}
+
+func (x *Call) GetParticipants() []*CallParticipant {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *Call) GetSfu() *SFUAssignment {
+	if x != nil {
+		return x.Sfu
+	}
+	return nil
+}
+
+func (x *Call) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Call) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
+}
+
+func (x *Call) GetStandbySfu() *SFUAssignment {
+	if x != nil {
+		return x.StandbySfu
+	}
+	return nil
+}
+
+func (x *Call) GetHasOutdatedLegs() bool {
+	if x != nil {
+		return x.HasOutdatedLegs
+	}
+	return false
+}
+
+func (x *Call) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+type CallParticipant struct {
+	unknownFields []byte
+	Id            string    `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string    `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Role          wire.Role `protobuf:"varint,3,opt,name=role,proto3" json:"role,omitempty"`
+	SessionId     string    `protobuf:"bytes,4,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
+	// When the first instance registered, or 0.
+	JoinedAtMs int64 `protobuf:"varint,5,opt,name=joined_at_ms,json=joinedAtMs,proto3" json:"joinedAtMs,omitempty"`
+	// Those of the session, once it has ended.
+	LeftAtMs  int64       `protobuf:"varint,6,opt,name=left_at_ms,json=leftAtMs,proto3" json:"leftAtMs,omitempty"`
+	EndReason wire.Reason `protobuf:"varint,7,opt,name=end_reason,json=endReason,proto3" json:"endReason,omitempty"`
+	// The participant has left, and their session continues until their files are stored.
+	IsUploading bool `protobuf:"varint,130,opt,name=is_uploading,json=isUploading,proto3" json:"isUploading,omitempty"`
+	// An operator has removed the participant, whose token then opens none of the call's files.
+	IsRemoved bool `protobuf:"varint,131,opt,name=is_removed,json=isRemoved,proto3" json:"isRemoved,omitempty"`
+	// Instance.switches_legs of the newest instance.
+	SwitchesLegs bool `protobuf:"varint,140,opt,name=switches_legs,json=switchesLegs,proto3" json:"switchesLegs,omitempty"`
+	// The participant's secondary legs, or "". Two participants share a direct leg.
+	StandbySessionId string `protobuf:"bytes,141,opt,name=standby_session_id,json=standbySessionId,proto3" json:"standbySessionId,omitempty"`
+	DirectSessionId  string `protobuf:"bytes,142,opt,name=direct_session_id,json=directSessionId,proto3" json:"directSessionId,omitempty"`
+	// The number of the participant's speech at every SFU. It is unique among those who have not left.
+	Speaker uint32 `protobuf:"varint,143,opt,name=speaker,proto3" json:"speaker,omitempty"`
+}
+
+func (x *CallParticipant) Reset() {
+	*x = CallParticipant{}
+}
+
+func (*CallParticipant) ProtoMessage() {}
+
+func (x *CallParticipant) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CallParticipant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CallParticipant) GetRole() wire.Role {
+	if x != nil {
+		return x.Role
+	}
+	return wire.Role(0)
+}
+
+func (x *CallParticipant) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *CallParticipant) GetJoinedAtMs() int64 {
+	if x != nil {
+		return x.JoinedAtMs
+	}
+	return 0
+}
+
+func (x *CallParticipant) GetLeftAtMs() int64 {
+	if x != nil {
+		return x.LeftAtMs
+	}
+	return 0
+}
+
+func (x *CallParticipant) GetEndReason() wire.Reason {
+	if x != nil {
+		return x.EndReason
+	}
+	return wire.Reason(0)
+}
+
+func (x *CallParticipant) GetIsUploading() bool {
+	if x != nil {
+		return x.IsUploading
+	}
+	return false
+}
+
+func (x *CallParticipant) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
+func (x *CallParticipant) GetSwitchesLegs() bool {
+	if x != nil {
+		return x.SwitchesLegs
+	}
+	return false
+}
+
+func (x *CallParticipant) GetStandbySessionId() string {
+	if x != nil {
+		return x.StandbySessionId
+	}
+	return ""
+}
+
+func (x *CallParticipant) GetDirectSessionId() string {
+	if x != nil {
+		return x.DirectSessionId
+	}
+	return ""
+}
+
+func (x *CallParticipant) GetSpeaker() uint32 {
+	if x != nil {
+		return x.Speaker
+	}
+	return 0
+}
+
+type SFUAssignment struct {
+	unknownFields []byte
+	// Rises with each assignment of a call. It is the start count of the SFU's instances, so it fences earlier ones.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	SfuId    string `protobuf:"bytes,2,opt,name=sfu_id,json=sfuId,proto3" json:"sfuId,omitempty"`
+	// Identifies one run of that SFU.
+	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+}
+
+func (x *SFUAssignment) Reset() {
+	*x = SFUAssignment{}
+}
+
+func (*SFUAssignment) ProtoMessage() {}
+
+func (x *SFUAssignment) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SFUAssignment) GetSfuId() string {
+	if x != nil {
+		return x.SfuId
+	}
+	return ""
+}
+
+func (x *SFUAssignment) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 // The pruned transfers that one store has received.
@@ -502,6 +937,12 @@ type FreezeLog struct {
 	// Command.clock_offset_ms at the session's creation, and at its end.
 	CreatedClockOffsetMs int64 `protobuf:"zigzag64,10,opt,name=created_clock_offset_ms,json=createdClockOffsetMs,proto3" json:"createdClockOffsetMs,omitempty"`
 	EndedClockOffsetMs   int64 `protobuf:"zigzag64,11,opt,name=ended_clock_offset_ms,json=endedClockOffsetMs,proto3" json:"endedClockOffsetMs,omitempty"`
+	// From format 5. It replaces open, last_picture and has_earlier_picture.
+	Timeline *wire.PictureTimeline `protobuf:"bytes,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The records that later observations have disproved. count omits them.
+	WithdrawnCount uint64 `protobuf:"varint,13,opt,name=withdrawn_count,json=withdrawnCount,proto3" json:"withdrawnCount,omitempty"`
+	// The longest of the records that precede the timeline or have left history.
+	EvictedLongestMs uint32 `protobuf:"varint,14,opt,name=evicted_longest_ms,json=evictedLongestMs,proto3" json:"evictedLongestMs,omitempty"`
 }
 
 func (x *FreezeLog) Reset() {
@@ -587,6 +1028,27 @@ func (x *FreezeLog) GetEndedClockOffsetMs() int64 {
 	return 0
 }
 
+func (x *FreezeLog) GetTimeline() *wire.PictureTimeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
+func (x *FreezeLog) GetWithdrawnCount() uint64 {
+	if x != nil {
+		return x.WithdrawnCount
+	}
+	return 0
+}
+
+func (x *FreezeLog) GetEvictedLongestMs() uint32 {
+	if x != nil {
+		return x.EvictedLongestMs
+	}
+	return 0
+}
+
 // The numbers from first to last, inclusive.
 type Gap struct {
 	unknownFields []byte
@@ -636,9 +1098,16 @@ type Participant struct {
 	Site string `protobuf:"bytes,12,opt,name=site,proto3" json:"site,omitempty"`
 	// The Unix time at which the current instance closed its last socket itself, or 0. From format 4.
 	ClosedAtMs int64 `protobuf:"varint,20,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closedAtMs,omitempty"`
+	// From format 5, with closed_at_ms: the instance announced the closure.
+	HasFarewell bool `protobuf:"varint,60,opt,name=has_farewell,json=hasFarewell,proto3" json:"hasFarewell,omitempty"`
 	// When the current instance started or, with is_start_pending, registered; 0 if it does not date its start.
 	StartedAtMs    int64 `protobuf:"varint,13,opt,name=started_at_ms,json=startedAtMs,proto3" json:"startedAtMs,omitempty"`
 	IsStartPending bool  `protobuf:"varint,14,opt,name=is_start_pending,json=isStartPending,proto3" json:"isStartPending,omitempty"`
+	// From format 5: true from a restore or forced start until the role has returned, with a
+	// newer token and without knowledge of a lost commit.
+	AwaitsReturn bool `protobuf:"varint,70,opt,name=awaits_return,json=awaitsReturn,proto3" json:"awaitsReturn,omitempty"`
+	// Present while the current instance's store is unknown: the role's last known store, or "". From format 5.
+	LastKnownStoreId *string `protobuf:"bytes,30,opt,name=last_known_store_id,json=lastKnownStoreId,proto3,oneof" json:"lastKnownStoreId,omitempty"`
 }
 
 func (x *Participant) Reset() {
@@ -717,6 +1186,13 @@ func (x *Participant) GetClosedAtMs() int64 {
 	return 0
 }
 
+func (x *Participant) GetHasFarewell() bool {
+	if x != nil {
+		return x.HasFarewell
+	}
+	return false
+}
+
 func (x *Participant) GetStartedAtMs() int64 {
 	if x != nil {
 		return x.StartedAtMs
@@ -729,6 +1205,20 @@ func (x *Participant) GetIsStartPending() bool {
 		return x.IsStartPending
 	}
 	return false
+}
+
+func (x *Participant) GetAwaitsReturn() bool {
+	if x != nil {
+		return x.AwaitsReturn
+	}
+	return false
+}
+
+func (x *Participant) GetLastKnownStoreId() string {
+	if x != nil && x.LastKnownStoreId != nil {
+		return *x.LastKnownStoreId
+	}
+	return ""
 }
 
 // The servers and credentials of one path.
@@ -970,6 +1460,12 @@ type Event struct {
 	Transfer   *wire.Transfer `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	SavedBytes uint64         `protobuf:"varint,8,opt,name=saved_bytes,json=savedBytes,proto3" json:"savedBytes,omitempty"`
 	Freeze     *wire.Freeze   `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	// With SESSION_RESTORED: Session.degraded.
+	IsDegraded bool `protobuf:"varint,70,opt,name=is_degraded,json=isDegraded,proto3" json:"isDegraded,omitempty"`
+	// That of the session.
+	CallId string `protobuf:"bytes,80,opt,name=call_id,json=callId,proto3" json:"callId,omitempty"`
+	// With PARTICIPANT_JOINED and PARTICIPANT_LEFT.
+	Participant *CallParticipant `protobuf:"bytes,81,opt,name=participant,proto3" json:"participant,omitempty"`
 }
 
 func (x *Event) Reset() {
@@ -1041,6 +1537,27 @@ func (x *Event) GetFreeze() *wire.Freeze {
 	return nil
 }
 
+func (x *Event) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
+	}
+	return false
+}
+
+func (x *Event) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *Event) GetParticipant() *CallParticipant {
+	if x != nil {
+		return x.Participant
+	}
+	return nil
+}
+
 func (m *Snapshot) CloneVT() *Snapshot {
 	if m == nil {
 		return (*Snapshot)(nil)
@@ -1050,11 +1567,16 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.ClockMs = m.ClockMs
 	r.IdleTimeoutMs = m.IdleTimeoutMs
 	r.IdleLoweredClockMs = m.IdleLoweredClockMs
+	r.RestoredAt = m.RestoredAt
+	r.FreezesCompleteSinceMs = m.FreezesCompleteSinceMs
+	r.HasLongAdmissionLease = m.HasLongAdmissionLease
 	r.Sessions = protobuf_go_lite.CloneVTSlice(m.Sessions)
 	r.Outbox = protobuf_go_lite.CloneVTValue(m.Outbox)
 	r.Restoration = protobuf_go_lite.CloneVTValue(m.Restoration)
 	r.Tombstones = protobuf_go_lite.CloneBytes(m.Tombstones)
 	r.UnconfirmedTransfers = protobuf_go_lite.CloneVTSlice(m.UnconfirmedTransfers)
+	r.AdmissionShard = protobuf_go_lite.ClonePtr(m.AdmissionShard)
+	r.Calls = protobuf_go_lite.CloneVTSlice(m.Calls)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1118,6 +1640,12 @@ func (m *Session) CloneVT() *Session {
 	r.MinTokenIssuedAt = m.MinTokenIssuedAt
 	r.MaxTokenIssuedAt = m.MaxTokenIssuedAt
 	r.CreatedClockMs = m.CreatedClockMs
+	r.CreatedClockId = m.CreatedClockId
+	r.FieldRegion = m.FieldRegion
+	r.CallId = m.CallId
+	r.SfuRole = m.SfuRole
+	r.DepartureReason = m.DepartureReason
+	r.IsSecondaryLeg = m.IsSecondaryLeg
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
 	r.Field = protobuf_go_lite.CloneVTValue(m.Field)
@@ -1131,6 +1659,8 @@ func (m *Session) CloneVT() *Session {
 	r.PrunedCompletions = protobuf_go_lite.CloneVTSlice(m.PrunedCompletions)
 	r.PrunedCancellations = protobuf_go_lite.CloneSlice(m.PrunedCancellations)
 	r.LostCancellations = protobuf_go_lite.CloneSlice(m.LostCancellations)
+	r.ApprovedTransfers = protobuf_go_lite.CloneSlice(m.ApprovedTransfers)
+	r.Legs = protobuf_go_lite.CloneVTValue(m.Legs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1138,6 +1668,77 @@ func (m *Session) CloneVT() *Session {
 }
 
 func (m *Session) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Call) CloneVT() *Call {
+	if m == nil {
+		return (*Call)(nil)
+	}
+	r := new(Call)
+	r.Id = m.Id
+	r.Version = m.Version
+	r.Topology = m.Topology
+	r.Region = m.Region
+	r.CreatedAtMs = m.CreatedAtMs
+	r.HasOutdatedLegs = m.HasOutdatedLegs
+	r.ShardCount = m.ShardCount
+	r.Participants = protobuf_go_lite.CloneVTSlice(m.Participants)
+	r.Sfu = protobuf_go_lite.CloneVTValue(m.Sfu)
+	r.StandbySfu = protobuf_go_lite.CloneVTValue(m.StandbySfu)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Call) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *CallParticipant) CloneVT() *CallParticipant {
+	if m == nil {
+		return (*CallParticipant)(nil)
+	}
+	r := new(CallParticipant)
+	r.Id = m.Id
+	r.Name = m.Name
+	r.Role = m.Role
+	r.SessionId = m.SessionId
+	r.JoinedAtMs = m.JoinedAtMs
+	r.LeftAtMs = m.LeftAtMs
+	r.EndReason = m.EndReason
+	r.IsUploading = m.IsUploading
+	r.IsRemoved = m.IsRemoved
+	r.SwitchesLegs = m.SwitchesLegs
+	r.StandbySessionId = m.StandbySessionId
+	r.DirectSessionId = m.DirectSessionId
+	r.Speaker = m.Speaker
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *CallParticipant) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *SFUAssignment) CloneVT() *SFUAssignment {
+	if m == nil {
+		return (*SFUAssignment)(nil)
+	}
+	r := new(SFUAssignment)
+	r.Sequence = m.Sequence
+	r.SfuId = m.SfuId
+	r.Incarnation = m.Incarnation
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *SFUAssignment) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1169,11 +1770,14 @@ func (m *FreezeLog) CloneVT() *FreezeLog {
 	r.HasEarlierPicture = m.HasEarlierPicture
 	r.CreatedClockOffsetMs = m.CreatedClockOffsetMs
 	r.EndedClockOffsetMs = m.EndedClockOffsetMs
+	r.WithdrawnCount = m.WithdrawnCount
+	r.EvictedLongestMs = m.EvictedLongestMs
 	r.History = protobuf_go_lite.CloneBytesSlice(m.History)
 	r.Latest = protobuf_go_lite.CloneVTValue(m.Latest)
 	r.Open = protobuf_go_lite.CloneVTValue(m.Open)
 	r.Absences = protobuf_go_lite.CloneVTSlice(m.Absences)
 	r.LastPicture = protobuf_go_lite.CloneVTValue(m.LastPicture)
+	r.Timeline = protobuf_go_lite.CloneVTValue(m.Timeline)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1214,10 +1818,13 @@ func (m *Participant) CloneVT() *Participant {
 	r.LastFreezeSequence = m.LastFreezeSequence
 	r.Site = m.Site
 	r.ClosedAtMs = m.ClosedAtMs
+	r.HasFarewell = m.HasFarewell
 	r.StartedAtMs = m.StartedAtMs
 	r.IsStartPending = m.IsStartPending
+	r.AwaitsReturn = m.AwaitsReturn
 	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
 	r.Replaced = protobuf_go_lite.CloneVTSlice(m.Replaced)
+	r.LastKnownStoreId = protobuf_go_lite.ClonePtr(m.LastKnownStoreId)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1322,8 +1929,11 @@ func (m *Event) CloneVT() *Event {
 	r.Epoch = m.Epoch
 	r.Reason = m.Reason
 	r.SavedBytes = m.SavedBytes
+	r.IsDegraded = m.IsDegraded
+	r.CallId = m.CallId
 	r.Transfer = protobuf_go_lite.CloneVTValue(m.Transfer)
 	r.Freeze = protobuf_go_lite.CloneVTValue(m.Freeze)
+	r.Participant = protobuf_go_lite.CloneVTValue(m.Participant)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1365,6 +1975,21 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.UnconfirmedTransfers, that.UnconfirmedTransfers, func() *UnconfirmedTransfers { return &UnconfirmedTransfers{} }) {
+		return false
+	}
+	if this.FreezesCompleteSinceMs != that.FreezesCompleteSinceMs {
+		return false
+	}
+	if this.RestoredAt != that.RestoredAt {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Calls, that.Calls, func() *Call { return &Call{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.AdmissionShard, that.AdmissionShard) {
+		return false
+	}
+	if this.HasLongAdmissionLease != that.HasLongAdmissionLease {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1508,11 +2133,161 @@ func (this *Session) EqualVT(that *Session) bool {
 	if !protobuf_go_lite.EqualSlice(this.LostCancellations, that.LostCancellations) {
 		return false
 	}
+	if this.CreatedClockId != that.CreatedClockId {
+		return false
+	}
+	if this.FieldRegion != that.FieldRegion {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.ApprovedTransfers, that.ApprovedTransfers) {
+		return false
+	}
+	if this.CallId != that.CallId {
+		return false
+	}
+	if this.SfuRole != that.SfuRole {
+		return false
+	}
+	if this.DepartureReason != that.DepartureReason {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Legs, that.Legs) {
+		return false
+	}
+	if this.IsSecondaryLeg != that.IsSecondaryLeg {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Session) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Session)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Call) EqualVT(that *Call) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.Topology != that.Topology {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Participants, that.Participants, func() *CallParticipant { return &CallParticipant{} }) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Sfu, that.Sfu) {
+		return false
+	}
+	if this.Region != that.Region {
+		return false
+	}
+	if this.CreatedAtMs != that.CreatedAtMs {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.StandbySfu, that.StandbySfu) {
+		return false
+	}
+	if this.HasOutdatedLegs != that.HasOutdatedLegs {
+		return false
+	}
+	if this.ShardCount != that.ShardCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Call) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Call)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CallParticipant) EqualVT(that *CallParticipant) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.Role != that.Role {
+		return false
+	}
+	if this.SessionId != that.SessionId {
+		return false
+	}
+	if this.JoinedAtMs != that.JoinedAtMs {
+		return false
+	}
+	if this.LeftAtMs != that.LeftAtMs {
+		return false
+	}
+	if this.EndReason != that.EndReason {
+		return false
+	}
+	if this.IsUploading != that.IsUploading {
+		return false
+	}
+	if this.IsRemoved != that.IsRemoved {
+		return false
+	}
+	if this.SwitchesLegs != that.SwitchesLegs {
+		return false
+	}
+	if this.StandbySessionId != that.StandbySessionId {
+		return false
+	}
+	if this.DirectSessionId != that.DirectSessionId {
+		return false
+	}
+	if this.Speaker != that.Speaker {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CallParticipant) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*CallParticipant)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SFUAssignment) EqualVT(that *SFUAssignment) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.SfuId != that.SfuId {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SFUAssignment) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*SFUAssignment)
 	if !ok {
 		return false
 	}
@@ -1577,6 +2352,15 @@ func (this *FreezeLog) EqualVT(that *FreezeLog) bool {
 		return false
 	}
 	if this.EndedClockOffsetMs != that.EndedClockOffsetMs {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Timeline, that.Timeline) {
+		return false
+	}
+	if this.WithdrawnCount != that.WithdrawnCount {
+		return false
+	}
+	if this.EvictedLongestMs != that.EvictedLongestMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1651,6 +2435,15 @@ func (this *Participant) EqualVT(that *Participant) bool {
 		return false
 	}
 	if this.ClosedAtMs != that.ClosedAtMs {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.LastKnownStoreId, that.LastKnownStoreId) {
+		return false
+	}
+	if this.HasFarewell != that.HasFarewell {
+		return false
+	}
+	if this.AwaitsReturn != that.AwaitsReturn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1826,6 +2619,15 @@ func (this *Event) EqualVT(that *Event) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Freeze, that.Freeze) {
 		return false
 	}
+	if this.IsDegraded != that.IsDegraded {
+		return false
+	}
+	if this.CallId != that.CallId {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Participant, that.Participant) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1864,6 +2666,48 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasLongAdmissionLease {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasLongAdmissionLease)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.AdmissionShard != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.AdmissionShard))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.Calls) > 0 {
+		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Calls[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if m.RestoredAt != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RestoredAt))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.FreezesCompleteSinceMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreezesCompleteSinceMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.UnconfirmedTransfers) > 0 {
 		for iNdEx := len(m.UnconfirmedTransfers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2056,6 +2900,70 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsSecondaryLeg {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsSecondaryLeg)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Legs != nil {
+		size, err := m.Legs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.DepartureReason != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DepartureReason))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.SfuRole != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SfuRole))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.CallId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.CallId)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
+	if len(m.ApprovedTransfers) > 0 {
+		for iNdEx := len(m.ApprovedTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.ApprovedTransfers[iNdEx]))
+		}
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(len(m.ApprovedTransfers)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	if len(m.FieldRegion) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.FieldRegion)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.CreatedClockId != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.CreatedClockId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x95
 	}
 	if len(m.LostCancellations) > 0 {
 		for iNdEx := len(m.LostCancellations) - 1; iNdEx >= 0; iNdEx-- {
@@ -2287,6 +3195,267 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Call) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Call) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ShardCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ShardCount))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.HasOutdatedLegs {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasOutdatedLegs)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.StandbySfu != nil {
+		size, err := m.StandbySfu.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.CreatedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CreatedAtMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.Region) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.Sfu != nil {
+		size, err := m.Sfu.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.Participants) > 0 {
+		for iNdEx := len(m.Participants) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Participants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.Topology != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Topology))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Version != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Id) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Id)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CallParticipant) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CallParticipant) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CallParticipant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Speaker != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Speaker))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.DirectSessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.DirectSessionId)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf2
+	}
+	if len(m.StandbySessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.StandbySessionId)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.SwitchesLegs {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SwitchesLegs)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.IsRemoved {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsRemoved)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.IsUploading {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsUploading)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.EndReason != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndReason))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.LeftAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LeftAtMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.JoinedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.JoinedAtMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.SessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SessionId)
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Role != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Role))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Name) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Name)
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Id) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Id)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SFUAssignment) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SFUAssignment) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SFUAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Incarnation != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x19
+	}
+	if len(m.SfuId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SfuId)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Sequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *PrunedCompletions) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2360,6 +3529,26 @@ func (m *FreezeLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.EvictedLongestMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EvictedLongestMs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.WithdrawnCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.WithdrawnCount))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Timeline != nil {
+		size, err := m.Timeline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.EndedClockOffsetMs != 0 {
 		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.EndedClockOffsetMs)
@@ -2513,6 +3702,27 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.AwaitsReturn {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AwaitsReturn)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.HasFarewell {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasFarewell)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.LastKnownStoreId != nil {
+		i = protobuf_go_lite.EncodeString(dAtA, i, *m.LastKnownStoreId)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.ClosedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedAtMs))
@@ -2877,6 +4087,32 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Participant != nil {
+		size, err := m.Participant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
+	if len(m.CallId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.CallId)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.IsDegraded {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsDegraded)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Freeze != nil {
 		size, err := m.Freeze.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2962,6 +4198,14 @@ func (m *Snapshot) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.FreezesCompleteSinceMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.RestoredAt)
+	for _, e := range m.Calls {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeVarintPtr(2, m.AdmissionShard)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasLongAdmissionLease)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3053,6 +4297,82 @@ func (m *Session) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.PrunedCancellations)
 	n += protobuf_go_lite.SizeFixed64Packed(2, m.LostCancellations)
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.CreatedClockId)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.FieldRegion)
+	n += protobuf_go_lite.SizeFixed64Packed(2, m.ApprovedTransfers)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.CallId)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SfuRole)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.DepartureReason)
+	if m.Legs != nil {
+		l = m.Legs.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsSecondaryLeg)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Call) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Id)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Topology)
+	for _, e := range m.Participants {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	if m.Sfu != nil {
+		l = m.Sfu.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.CreatedAtMs)
+	if m.StandbySfu != nil {
+		l = m.StandbySfu.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasOutdatedLegs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ShardCount)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CallParticipant) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Id)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Name)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Role)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SessionId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.JoinedAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LeftAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndReason)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsUploading)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsRemoved)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.SwitchesLegs)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.StandbySessionId)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.DirectSessionId)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.Speaker)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SFUAssignment) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Sequence)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SfuId)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3098,6 +4418,12 @@ func (m *FreezeLog) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasEarlierPicture)
 	n += protobuf_go_lite.SizeZigzagNonZero(1, m.CreatedClockOffsetMs)
 	n += protobuf_go_lite.SizeZigzagNonZero(1, m.EndedClockOffsetMs)
+	if m.Timeline != nil {
+		l = m.Timeline.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.WithdrawnCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EvictedLongestMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3138,6 +4464,9 @@ func (m *Participant) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartedAtMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsStartPending)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedAtMs)
+	n += protobuf_go_lite.SizeStringPtr(2, m.LastKnownStoreId)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasFarewell)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.AwaitsReturn)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3233,6 +4562,12 @@ func (m *Event) SizeVT() (n int) {
 	if m.Freeze != nil {
 		l = m.Freeze.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsDegraded)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.CallId)
+	if m.Participant != nil {
+		l = m.Participant.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3358,6 +4693,57 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezesCompleteSinceMs", wireType)
+			}
+			m.FreezesCompleteSinceMs = 0
+			m.FreezesCompleteSinceMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredAt", wireType)
+			}
+			m.RestoredAt = 0
+			m.RestoredAt, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Calls = append(m.Calls, &Call{})
+			if err := m.Calls[len(m.Calls)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionShard", wireType)
+			}
+			var v uint32
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AdmissionShard = &v
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLongAdmissionLease", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasLongAdmissionLease = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -3887,6 +5273,514 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostCancellations", wireType)
 			}
+		case 50:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedClockId", wireType)
+			}
+			m.CreatedClockId = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.CreatedClockId = uint32(_v32)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FieldRegion", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FieldRegion = v
+		case 70:
+			if wireType == 1 {
+				var v uint64
+				var _v64 uint64
+				_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				v = uint64(_v64)
+				m.ApprovedTransfers = append(m.ApprovedTransfers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedFixedElementCount(dAtA[iNdEx:postIndex], 8)
+				if elementCount != 0 && len(m.ApprovedTransfers) == 0 {
+					m.ApprovedTransfers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					var _v64 uint64
+					_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					v = uint64(_v64)
+					m.ApprovedTransfers = append(m.ApprovedTransfers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedTransfers", wireType)
+			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.CallId = v
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SfuRole", wireType)
+			}
+			m.SfuRole = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.SfuRole = wire.Role(_v)
+			if err != nil {
+				return err
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepartureReason", wireType)
+			}
+			m.DepartureReason = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.DepartureReason = wire.Reason(_v)
+			if err != nil {
+				return err
+			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Legs", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Legs == nil {
+				m.Legs = &wire.CallLegs{}
+			}
+			if err := m.Legs.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSecondaryLeg", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsSecondaryLeg = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Call) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Call: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Call: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Id = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Topology", wireType)
+			}
+			m.Topology = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Topology = Topology(_v)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Participants", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Participants = append(m.Participants, &CallParticipant{})
+			if err := m.Participants[len(m.Participants)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sfu", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Sfu == nil {
+				m.Sfu = &SFUAssignment{}
+			}
+			if err := m.Sfu.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Region = v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedAtMs", wireType)
+			}
+			m.CreatedAtMs = 0
+			m.CreatedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbySfu", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.StandbySfu == nil {
+				m.StandbySfu = &SFUAssignment{}
+			}
+			if err := m.StandbySfu.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOutdatedLegs", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasOutdatedLegs = bool(v)
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardCount", wireType)
+			}
+			m.ShardCount = 0
+			m.ShardCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CallParticipant) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CallParticipant: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CallParticipant: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Id = v
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Name = v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Role", wireType)
+			}
+			m.Role = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Role = wire.Role(_v)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SessionId = v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinedAtMs", wireType)
+			}
+			m.JoinedAtMs = 0
+			m.JoinedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftAtMs", wireType)
+			}
+			m.LeftAtMs = 0
+			m.LeftAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndReason", wireType)
+			}
+			m.EndReason = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.EndReason = wire.Reason(_v)
+			if err != nil {
+				return err
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUploading", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsUploading = bool(v)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsRemoved = bool(v)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchesLegs", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SwitchesLegs = bool(v)
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbySessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.StandbySessionId = v
+		case 142:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectSessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DirectSessionId = v
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Speaker", wireType)
+			}
+			m.Speaker = 0
+			m.Speaker, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SFUAssignment) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SFUAssignment: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SFUAssignment: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			m.Sequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SfuId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SfuId = v
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Incarnation = uint64(_v64)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4144,6 +6038,39 @@ func (m *FreezeLog) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int64(_v64)
 			m.EndedClockOffsetMs = v
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Timeline == nil {
+				m.Timeline = &wire.PictureTimeline{}
+			}
+			if err := m.Timeline.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnCount", wireType)
+			}
+			m.WithdrawnCount = 0
+			m.WithdrawnCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedLongestMs", wireType)
+			}
+			m.EvictedLongestMs = 0
+			m.EvictedLongestMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4367,6 +6294,36 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastKnownStoreId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LastKnownStoreId = &v
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFarewell", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasFarewell = bool(v)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsReturn", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AwaitsReturn = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4899,6 +6856,41 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 				m.Freeze = &wire.Freeze{}
 			}
 			if err := m.Freeze.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDegraded", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsDegraded = bool(v)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.CallId = v
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Participant", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Participant == nil {
+				m.Participant = &CallParticipant{}
+			}
+			if err := m.Participant.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

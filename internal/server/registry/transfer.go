@@ -13,6 +13,9 @@ const maxFailureSize = 256
 
 func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.TransferChange) Result {
 	role, index := command.Role, m.loadTransferIndex()
+	if m.session.AwaitsStore(role) {
+		return storeUnknown
+	}
 	if err := index.checkSavedRanges(changes); err != nil {
 		return rejectAsInvalid(err)
 	}
@@ -36,7 +39,7 @@ func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.Transfe
 			if role != transfer.Sender || transfer.State == wire.TransferState_TRANSFER_ACTIVE {
 				m.recordPeerFailure(transfer, change.Failure)
 			}
-		case role != transfer.Sender:
+		case role != transfer.Sender && !m.registry.AwaitsSender(m.session, change):
 			m.recordProgress(transfer, change)
 		}
 	}
@@ -51,7 +54,7 @@ func (m *mutation) enforceSenderLimits(created *wire.Transfer, unfinishedCount, 
 	const prefix = "the sender is at the limit of %d "
 	if unfinishedCount > wire.MaxUnfinishedTransferCount {
 		m.failTransfer(created, fmt.Sprintf(prefix+"unfinished transfers", wire.MaxUnfinishedTransferCount))
-	} else if unfinishedSize > wire.MaxUnfinishedOfferSize && m.format > format1 {
+	} else if unfinishedSize > wire.MaxUnfinishedOfferSize && !m.rules.hasNoOfferSizeLimit {
 		m.failTransfer(created, fmt.Sprintf(prefix+"bytes of names and metadata", wire.MaxUnfinishedOfferSize))
 	}
 }
@@ -93,7 +96,7 @@ func (m *mutation) addRecord(sender wire.Role, change *wire.TransferChange) *wir
 func (m *mutation) createTransfer(sender wire.Role, change *wire.TransferChange) *wire.Transfer {
 	transfer := m.addRecord(sender, change)
 	m.setTransferState(transfer, wire.TransferState_TRANSFER_ACTIVE)
-	if m.format >= format3 {
+	if !m.rules.omitsOfferEvent {
 		m.recordTransferEvent(EventKind_TRANSFER_OFFERED, transfer)
 	}
 	return transfer
@@ -107,6 +110,7 @@ func (m *mutation) recordProgress(transfer *wire.Transfer, change *wire.Transfer
 	if transfer.StoreId == "" || saved.CountChunks() > previous.CountChunks() {
 		transfer.StoreId, transfer.Saved = m.session.GetPeer(transfer.Sender.Other()).Instance.StoreId, saved
 		m.markChanged(&transfer.Version)
+		m.markUploadProgress(transfer)
 	}
 	switch change.State {
 	case wire.TransferState_TRANSFER_FINALIZING:
@@ -150,7 +154,7 @@ func (m *mutation) abandonTransfer(transfer *wire.Transfer, cause string) {
 	switch {
 	case transfer.State.IsTerminal():
 	case transfer.State == wire.TransferState_TRANSFER_FINALIZING:
-		if m.format > format1 {
+		if !m.rules.leavesAbandonedTransferConfirmed {
 			transfer.UnconfirmedSince = transfer.Version
 		}
 		m.failTransfer(transfer, cause+" after the digest was verified"+wire.UnconfirmedFailureSuffix)
@@ -163,7 +167,7 @@ func (m *mutation) abandonTransfer(transfer *wire.Transfer, cause string) {
 
 // recordPeerFailure leaves the outcome unconfirmed if the receiver of a verified file cannot tell whether it was published.
 func (m *mutation) recordPeerFailure(transfer *wire.Transfer, failure string) {
-	if m.format >= format4 && transfer.State == wire.TransferState_TRANSFER_FINALIZING &&
+	if !m.rules.leavesPeerFailureConfirmed && transfer.State == wire.TransferState_TRANSFER_FINALIZING &&
 		strings.HasSuffix(failure, wire.UnconfirmedFailureSuffix) {
 		transfer.UnconfirmedSince = transfer.Version
 	}
@@ -179,6 +183,11 @@ func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.Transfer
 	if state > wire.TransferState_TRANSFER_COMPLETED && m.session.precedesRollback(transfer.Version) {
 		transfer.UnconfirmedSince = cmp.Or(transfer.UnconfirmedSince, transfer.Version)
 	}
+	m.setKnownTransferState(transfer, state)
+}
+
+// setKnownTransferState is for a state that no lost commit can contradict.
+func (m *mutation) setKnownTransferState(transfer *wire.Transfer, state wire.TransferState) {
 	index, wasFinished := m.loadTransferIndex(), transfer.State.IsTerminal()
 	transfer.State = state
 	m.markChanged(&transfer.Version)
@@ -189,6 +198,9 @@ func (m *mutation) setTransferState(transfer *wire.Transfer, state wire.Transfer
 	}
 	if state.IsTerminal() {
 		m.recordTransferEvent(EventKind_TRANSFER_FINISHED, transfer)
+	}
+	if state == wire.TransferState_TRANSFER_COMPLETED && m.session.isUpload(transfer) {
+		m.recordTransferEvent(EventKind_FILE_STORED, transfer)
 	}
 }
 

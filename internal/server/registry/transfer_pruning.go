@@ -17,7 +17,7 @@ func (m *mutation) pruneTransfers() {
 		pruned := index.takeOldestFinished()
 		m.session.Transfers = deleteNearStart(m.session.Transfers, pruned)
 		switch {
-		case m.format < format4:
+		case m.rules.forgetsPrunedTransfers:
 		case pruned.State == wire.TransferState_TRANSFER_COMPLETED:
 			m.session.addPrunedCompletion(pruned)
 		case pruned.State == wire.TransferState_TRANSFER_CANCELLED:
@@ -31,7 +31,7 @@ func (m *mutation) pruneTransfers() {
 func (m *mutation) restorePrunedTransfer(sender wire.Role, offer *wire.TransferChange) bool {
 	storeID, isCompleted := m.session.findPrunedCompletion(offer.Id)
 	_, isCancelled := slices.BinarySearch(m.session.PrunedCancellations, offer.Id)
-	if m.format < format4 || !isCompleted && !isCancelled {
+	if m.rules.forgetsPrunedTransfers || !isCompleted && !isCancelled {
 		return false
 	}
 	transfer := m.addRecord(sender, offer)

@@ -24,10 +24,10 @@ func ValidateRequest(request *wire.Request) error {
 	if clockMs := request.GetRecordFreezes().GetPeerClockMs(); clockMs < 0 || clockMs > maxPeerClockMs {
 		return fmt.Errorf("sent_at_ms is %d, expected 0 to %d", clockMs, maxPeerClockMs)
 	}
-	return validateOperation(request)
+	return validateOperation(request, format(FormatVersion).getRules())
 }
 
-func validateOperation(request *wire.Request) error {
+func validateOperation(request *wire.Request, rules *formatRules) error {
 	switch operation := request.GetOperation().(type) {
 	case nil:
 		return errors.New("the request has no known operation")
@@ -40,7 +40,7 @@ func validateOperation(request *wire.Request) error {
 	case *wire.Request_ChangeTransfers:
 		return validateTransferChanges(operation.ChangeTransfers.GetChanges())
 	case *wire.Request_RecordFreezes:
-		return validateFreezes(operation.RecordFreezes)
+		return validateFreezes(operation.RecordFreezes, rules)
 	}
 	return nil
 }

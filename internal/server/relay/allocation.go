@@ -76,7 +76,7 @@ func (s *Server) createAllocationLocked(r *request, options allocateOptions) *al
 	}
 	a.client.Store(new(r.client))
 	a.socket = s.bindRelayedPort(options, func(packet packetio.Packet, writer packetio.Writer) {
-		if !s.isLossSimulated(packet.Source) {
+		if !a.path.isCheck && !s.isLossSimulated(packet.Source) {
 			s.forwardToClient(writer, s.clock.Now(), a, packet.Source, packet.Data)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/server/relay/packetio"
@@ -41,6 +42,8 @@ type Address struct {
 	// Advertised is the address that clients reach, through a NAT that keeps ports.
 	// It defaults to that of Listen, and is required if that is a wildcard.
 	Advertised netip.Addr
+	// Hostname is the name that the relay has resolved to Advertised, if any. Unless that address is public, peers get the name.
+	Hostname string
 }
 
 // Config configures a [Server]. ID and Addresses are required. Rates are in bits
@@ -72,6 +75,8 @@ type Config struct {
 	// ControlTLS, if not nil, is the client side of mutual TLS. Its ServerName
 	// defaults to the host of each signaling address.
 	ControlTLS *tls.Config
+	// TicketSeed is a secret that outlasts a restart, so that earlier tickets stay valid. It defaults to a random one.
+	TicketSeed []byte
 
 	// EgressLimit limits all forwarded traffic, with a 50 ms queue that the paths share evenly.
 	EgressLimit int64
@@ -103,6 +108,8 @@ type Simulation struct {
 	MeasurePayload func(payload []byte) (nominalSize, packetCount int)
 	// DropPacket is asked about every datagram from or to a client or peer.
 	DropPacket func(remote netip.AddrPort) bool
+	// OnTicketGrant observes each admission that the relay spends on a ticket.
+	OnTicketGrant func(grantedAt time.Time)
 	// Clock measures lifetimes, leases and rates. It defaults to the system's.
 	Clock clock.Clock
 }
@@ -115,7 +122,8 @@ func ListLoopbackNetworks() []netip.Prefix {
 func (c *Config) applyDefaults() {
 	c.Addresses = slices.Clone(c.Addresses)
 	for index, address := range c.Addresses {
-		c.Addresses[index].Advertised = cmp.Or(address.Advertised, address.Listen.Addr())
+		address.Advertised = cmp.Or(address.Advertised, address.Listen.Addr())
+		c.Addresses[index] = address.applyHostname()
 	}
 	c.EgressLimit = cmp.Or(c.EgressLimit, DefaultEgressLimit)
 	workerCount := min(int((c.EgressLimit-1)/workerRate)+1, runtime.NumCPU())

@@ -26,9 +26,12 @@ const (
 
 // controlLink is what remains to be reported to one signaling node. Server.mutex protects it.
 type controlLink struct {
-	wakeup         wakeup.Signal
-	failureCount   uint32
-	rejectedShards []uint32
+	wakeup                       wakeup.Signal
+	failureCount, complaintCount uint32
+	rejectedShards               []uint32
+	tickets                      [][]byte
+	// share is the node's newest Command.Share, or nil.
+	share *uint32
 }
 
 // drainRequest dates the start or the cancellation of a drain.
@@ -110,6 +113,7 @@ func (s *Server) writeReports(ctx context.Context, conn *control.Conn, link *con
 		EgressLimit:     s.config.EgressLimit,
 		MaxPathRate:     s.config.MaxPathRate,
 		MaxAllocations:  uint32(s.config.MaxAllocations),
+		TicketSecret:    s.tickets.secret,
 	}
 	if err := conn.Write(first); err != nil {
 		return err
@@ -139,9 +143,10 @@ func (s *Server) buildReport(link *controlLink) *control.Report {
 	defer s.mutex.Unlock()
 	report := &control.Report{
 		Load: s.load, Draining: s.draining, Stopping: s.isStopping, FailureCount: link.failureCount, RejectedShards: link.rejectedShards,
-		UptimeUs: time.Since(s.startedAt).Microseconds(),
+		UptimeUs: time.Since(s.startedAt).Microseconds(), ComplaintCount: link.complaintCount,
 	}
-	link.failureCount, link.rejectedShards = 0, nil
+	s.tickets.fillReport(report, link)
+	link.failureCount, link.complaintCount, link.rejectedShards = 0, 0, nil
 	return report
 }
 
@@ -168,9 +173,11 @@ func (s *Server) applyCommand(command *control.Command, link *controlLink) {
 			link.rejectedShards = append(link.rejectedShards, update.Shard)
 		}
 	}
+	s.tickets.applyCommand(s.clock.Now(), command, link)
 	for other := range s.links {
 		if other != link {
 			other.failureCount += command.FailureCount
+			other.complaintCount += command.ComplaintCount
 		}
 	}
 	if request := (drainRequest{link, command.RequestedAtUs}); command.Draining != nil && !request.precedes(s.latestDrain) {

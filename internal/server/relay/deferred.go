@@ -48,7 +48,7 @@ func (s *Server) resumeDeferredRequests(writer packetio.Writer) {
 	var ready []deferredRequest
 	s.mutex.Lock()
 	for key, deferred := range s.deferred {
-		if now >= deferred.expiresAt || s.reservations.IsLeased(now, deferred.username) {
+		if now >= deferred.expiresAt || s.reservations.AllowsAllocation(deferred.username) {
 			ready = append(ready, deferred)
 			delete(s.deferred, key)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/relay/pool"
+	"github.com/galewright/galewright/internal/server/relay/reservation"
 )
 
 func TestAllocateThatOvertakesItsReservationSucceeds(t *testing.T) {
@@ -103,7 +104,8 @@ func TestOnlyPathsWithTrafficOutliveRegistryOutage(t *testing.T) {
 	t.Parallel()
 	var clock manualClock
 	r := relaytest.Start(t, clock.install)
-	busy := newClient(t, r, r.Reserve())
+	busyPath := r.Reserve()
+	busy := newClient(t, r, busyPath)
 	peer, _ := busy.connectPeer()
 	newClient(t, r, r.Reserve()).allocate()
 	r.Pool.Close()
@@ -115,6 +117,11 @@ func TestOnlyPathsWithTrafficOutliveRegistryOutage(t *testing.T) {
 	}
 	require.Equal(t, 1, r.Server.GetStats().AllocationCount)
 	busy.requireCode(codeSuccess, stun.MethodRefresh)
+	require.Equal(t, 1, r.Server.GetStats().PathCount, "the path that never had traffic is gone")
+
+	clock.advance(reservation.LeaderlessIdleTimeout - 2*time.Minute)
+	waitForStats(t, r, "the allocation expires", func(s relay.Stats) bool { return s.AllocationCount == 0 })
+	newClient(t, r, busyPath).allocate()
 	clock.advance(2 * time.Minute)
 	waitForStats(t, r, "the idle path expires", func(s relay.Stats) bool { return s.PathCount == 0 })
 }

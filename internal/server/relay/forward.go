@@ -53,6 +53,8 @@ func (s *Server) handleClientMessage(writer packetio.Writer, client endpoint, pa
 		case client.stream == nil && s.bridge.HandleCheck(client.address, message):
 		case message.Type.Class == stun.ClassRequest && slices.Contains(requestMethods, message.Type.Method):
 			s.handleRequest(writer, &request{message: message, client: client, now: now})
+		case message.Type == turnwire.RendezvousIndication:
+			s.handleRendezvousIndication(writer, now, client, message)
 		case message.Type == stun.NewType(stun.MethodSend, stun.ClassIndication):
 			s.handleSendIndication(writer, now, client, message)
 		}
@@ -101,7 +103,7 @@ func (s *Server) forwardToPeer(writer packetio.Writer, now time.Duration, a *all
 		return
 	}
 	if listener := s.findOwnListener(peer.Addr()); listener != nil {
-		if target := s.byRelayedAddress.get(peer); target != nil {
+		if target := s.byRelayedAddress.get(peer); target != nil && a.path.canReach(target.path) {
 			s.forwardToClient(writer, now, target, a.relayedAddress, payload)
 			return
 		}
@@ -109,6 +111,10 @@ func (s *Server) forwardToPeer(writer packetio.Writer, now time.Duration, a *all
 			s.counters.notPermitted.Add(1)
 			return
 		}
+	}
+	if a.path.isCheck {
+		s.counters.notPermitted.Add(1)
+		return
 	}
 	s.egress.send(writer, egressPacket{
 		flow: &a.path.toPeers, usage: &a.usage, destination: endpoint{address: peer, socket: a.socket}, data: payload, cost: cost,

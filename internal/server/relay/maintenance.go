@@ -31,9 +31,11 @@ func (s *Server) runMaintenance(ctx context.Context) {
 		s.mutex.Lock()
 		if elapsed%control.LoadInterval == 0 {
 			now := s.clock.Now()
+			s.checkPaths.removeEnded(now, s.deleteAllocationLocked)
 			s.sweepPathsLocked(now)
 			s.reservations.Expire(now)
 		}
+		s.tickets.advance(s.clock.Now())
 		s.sendReportsLocked()
 		s.mutex.Unlock()
 		s.resumeDeferredRequests(writer)
@@ -59,7 +61,7 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 		// The probes of a peer that waits alone do not hold a drain.
 		isProbing := s.draining && p.settings.Load().PeerAbsent && rate < startedPathRate && !p.hasTwoWayTraffic(now)
 		if byteCount > 0 && !isProbing {
-			p.idleAt, p.abandonedAt = now+pathIdleTimeout, now+abandonedPathTimeout
+			p.usedAt, p.abandonedAt = now, now+abandonedPathTimeout
 		} else if s.draining && now >= p.abandonedAt {
 			continue
 		}

@@ -7,13 +7,11 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/server/relay/control"
 )
 
 const (
-	// pathIdleTimeout is how long a path without a lease survives without traffic.
-	// It covers a link outage during a registry outage, when no new path can be granted.
-	pathIdleTimeout = 2 * time.Minute
 	// abandonedPathTimeout is the time without traffic after which a path no longer holds a drain.
 	// Peers probe even a standby path every 10 s.
 	abandonedPathTimeout = 15 * time.Second
@@ -32,12 +30,15 @@ type transactionID = [stun.TransactionIDSize]byte
 // path is one reserved credential and its allocations.
 type path struct {
 	key stun.MessageIntegrity // immutable
+	// isCheck is immutable, and true for a checkPath.
+	isCheck bool
 	// settings is read without a lock by forwarding.
 	settings atomic.Pointer[control.Path]
 	// toClients and toPeers each get one share of a full egress, however many allocations the path has.
 	toClients, toPeers egressFlow
 	allocations        []*allocation
-	idleAt             time.Duration
+	// usedAt is the time of the newest sweep that found traffic, or -clock.Never.
+	usedAt time.Duration
 	// abandonedAt is abandonedPathTimeout after the reservation, the last allocation or the last traffic.
 	abandonedAt time.Duration
 	// retired holds the transactions that created or deleted allocations that no
@@ -53,6 +54,9 @@ func (p *path) isDormant(now time.Duration) bool {
 	return now >= p.abandonedAt-abandonedPathTimeout+dormantPathTimeout
 }
 
+// canReach reports whether the allocations of p may send to those of other.
+func (p *path) canReach(other *path) bool { return p == other || !p.isCheck && !other.isCheck }
+
 func (p *path) retireTransaction(id transactionID) {
 	if len(p.retired) == maxRetiredTransactions {
 		p.retired = slices.Delete(p.retired, 0, 1)
@@ -66,7 +70,7 @@ type pathOwner struct{ server *Server }
 func (o pathOwner) SetPath(settings *control.Path) {
 	p := o.server.paths[settings.Username]
 	if p == nil {
-		p = &path{key: settings.Key, abandonedAt: o.server.clock.Now() + abandonedPathTimeout}
+		p = &path{key: settings.Key, usedAt: -clock.Never, abandonedAt: o.server.clock.Now() + abandonedPathTimeout}
 		o.server.paths[settings.Username] = p
 	}
 	p.settings.Store(settings)
@@ -79,6 +83,6 @@ func (o pathOwner) RemovePath(username string) {
 	delete(o.server.paths, username)
 }
 
-func (o pathOwner) HasTraffic(username string) bool {
-	return o.server.clock.Now() < o.server.paths[username].idleAt
+func (o pathOwner) HasTraffic(username string, period time.Duration) bool {
+	return o.server.clock.Now() < o.server.paths[username].usedAt+period
 }

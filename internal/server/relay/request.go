@@ -4,11 +4,13 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pion/stun/v4"
 
 	"github.com/galewright/galewright/internal/server/relay/packetio"
+	"github.com/galewright/galewright/internal/server/relay/rendezvous"
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
@@ -104,11 +106,15 @@ func (s *Server) verifyNonce(r *request, nonce []byte) (issuedAt time.Duration, 
 	return s.nonces.verify(r.now, r.client.address, nonce)
 }
 
-// checkCredentialsLocked sets r.path. A path that has outlived its lease keeps its
+// checkCredentialsLocked sets r.path. A path that the newest leader has omitted keeps its
 // allocations, but gets no new one.
 func (s *Server) checkCredentialsLocked(r *request, username string) stun.ErrorCode {
+	if strings.HasPrefix(username, turnwire.CheckUsernamePrefix) {
+		return s.checkPaths.authenticate(r, username, 100*s.allocationCount < checkCapacityPercent*s.config.MaxAllocations)
+	}
 	p := s.paths[username]
-	if r.message.Type.Method == stun.MethodAllocate && !s.reservations.IsLeased(r.now, username) {
+	if r.message.Type.Method == stun.MethodAllocate && !strings.HasPrefix(username, rendezvous.UsernamePrefix) &&
+		!s.reservations.AllowsAllocation(username) {
 		if s.deferRequestLocked(r, username) {
 			return codeDeferred
 		}

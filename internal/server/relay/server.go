@@ -56,6 +56,8 @@ type Server struct {
 	mutex           sync.Mutex
 	reservations    *reservation.Table
 	paths           map[string]*path // by username
+	checkPaths      checkPathTable
+	tickets         *ticketService
 	allocationCount int
 	deferred        map[fiveTuple]deferredRequest
 	links           map[*controlLink]struct{}
@@ -102,12 +104,14 @@ func Start(config Config) (*Server, error) {
 		promptLimit: ratelimit.NewSourceLimiter(config.UnauthenticatedRate),
 		cancel:      cancel,
 		paths:       map[string]*path{},
+		checkPaths:  checkPathTable{},
 		deferred:    map[fiveTuple]deferredRequest{},
 		links:       map[*controlLink]struct{}{},
 		dialers:     map[string]context.CancelFunc{},
 		load:        &control.Load{},
 	}
 	s.reservations = reservation.NewTable(pathOwner{s})
+	s.tickets = newTicketService(s)
 	s.egress = newEgress(config.EgressLimit, s.clock, s.transmit)
 	if err = s.startBridge(ctx); err == nil {
 		err = s.listenUDP()
@@ -202,6 +206,7 @@ func (s *Server) shutDown() {
 	for username := range s.paths {
 		pathOwner{s}.RemovePath(username)
 	}
+	s.checkPaths.removeEnded(clock.Never, s.deleteAllocationLocked)
 	s.mutex.Unlock()
 	for _, listener := range s.listeners {
 		listener.socket.Close()

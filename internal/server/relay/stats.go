@@ -1,6 +1,10 @@
 package relay
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/galewright/galewright/internal/server/relay/rendezvous"
+)
 
 // Stats is a snapshot of a relay's gauges, and of its counters since it started.
 type Stats struct {
@@ -9,6 +13,8 @@ type Stats struct {
 	ControlConnections int
 	PathCount          int
 	AllocationCount    int
+
+	Tickets rendezvous.Stats
 
 	// ForwardedPackets and ForwardedBytes count what passed all limits. They are
 	// updated every 500 ms.
@@ -42,6 +48,7 @@ func (s *Server) GetStats() Stats {
 	stats.ControlConnections = len(s.links)
 	stats.PathCount = len(s.paths)
 	stats.AllocationCount = s.allocationCount
+	stats.Tickets = s.tickets.table.GetStats()
 	stats.Migrations = s.counters.migrations.Load()
 	stats.DroppedByEgressLimit = s.egress.droppedCount.Load()
 	stats.DroppedByRateCap = s.counters.rateCap.Load()

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/wakeup"
+	"github.com/galewright/galewright/internal/server/relay/bridge"
 	"github.com/galewright/galewright/internal/server/relay/packetio"
+	"github.com/galewright/galewright/internal/wire/ticket"
 	"github.com/galewright/galewright/internal/wire/turnwire"
 )
 
@@ -64,6 +66,10 @@ func (s *Server) readStream(client endpoint) {
 	writer := s.engine.NewWriter()
 	defer writer.Flush()
 	reader := bufio.NewReaderSize(flushingReader{client.stream.conn, writer}, packetio.MaxPacketSize)
+	if bridge.IsUpgradeRequest(reader) {
+		bridge.ServeWebSocket(client.stream.conn, reader, ticket.MaxPacketSize, s.handleRendezvousMessage)
+		return
+	}
 	for {
 		frame, err := turnwire.ReadFrame(reader)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 )
 
 // ListUDPAddresses returns the advertised STUN and TURN address of each entry of
@@ -17,32 +18,25 @@ func (s *Server) ListUDPAddresses() []netip.AddrPort {
 }
 
 // ListSTUNURLs returns the relay's STUN URLs (RFC 7064).
-func (s *Server) ListSTUNURLs() []string {
-	var urls []string
-	for _, address := range s.ListUDPAddresses() {
-		urls = append(urls, "stun:"+address.String())
-	}
-	return urls
-}
+func (s *Server) ListSTUNURLs() []string { return s.formatUDPURLs("stun:%s") }
 
 // ListTURNURLs returns the relay's TURN URLs (RFC 7065): UDP, then TCP, then TLS.
 func (s *Server) ListTURNURLs() []string {
-	var urls []string
-	for _, address := range s.ListUDPAddresses() {
-		urls = append(urls, fmt.Sprintf("turn:%s?transport=udp", address))
-	}
-	for _, address := range s.listStreamAddresses(s.config.TCPListener, "") {
-		urls = append(urls, fmt.Sprintf("turn:%s?transport=tcp", address))
-	}
-	for _, address := range s.listStreamAddresses(s.config.TLSListener, s.config.TLSHostname) {
-		urls = append(urls, fmt.Sprintf("turns:%s?transport=tcp", address))
+	return slices.Concat(s.formatUDPURLs("turn:%s?transport=udp"),
+		s.formatStreamURLs("turn:%s?transport=tcp", s.config.TCPListener, ""),
+		s.formatStreamURLs("turns:%s?transport=tcp", s.config.TLSListener, s.config.TLSHostname))
+}
+
+func (s *Server) formatUDPURLs(format string) (urls []string) {
+	for index, address := range s.config.Addresses {
+		urls = appendURLs(urls, format, s.config.listHosts(address), s.listeners[index].advertised.Port())
 	}
 	return urls
 }
 
-// listStreamAddresses joins the port of listener with hostname or, if that is
-// empty, with each advertised address of a family that listener accepts.
-func (s *Server) listStreamAddresses(listener net.Listener, hostname string) []string {
+// formatStreamURLs joins the port of listener with hostname or, if that is
+// empty, with the hosts of each address of a family that listener accepts.
+func (s *Server) formatStreamURLs(format string, listener net.Listener, hostname string) (urls []string) {
 	if listener == nil {
 		return nil
 	}
@@ -51,13 +45,22 @@ func (s *Server) listStreamAddresses(listener net.Listener, hostname string) []s
 		return nil
 	}
 	if hostname != "" {
-		return []string{net.JoinHostPort(hostname, fmt.Sprint(bound.Port()))}
+		return appendURLs(nil, format, []string{hostname}, bound.Port())
 	}
-	var addresses []string
-	for _, address := range s.ListUDPAddresses() {
-		if bound.Addr() == netip.IPv6Unspecified() || bound.Addr().Is4() == address.Addr().Is4() {
-			addresses = append(addresses, netip.AddrPortFrom(address.Addr(), bound.Port()).String())
+	for _, address := range s.config.Addresses {
+		if bound.Addr() == netip.IPv6Unspecified() || bound.Addr().Is4() == address.Advertised.Is4() {
+			urls = appendURLs(urls, format, s.config.listHosts(address), bound.Port())
 		}
 	}
-	return addresses
+	return urls
+}
+
+// appendURLs omits a URL that urls has already, since both address families may have the same name.
+func appendURLs(urls []string, format string, hosts []string, port uint16) []string {
+	for _, host := range hosts {
+		if url := fmt.Sprintf(format, net.JoinHostPort(host, fmt.Sprint(port))); !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	return urls
 }

@@ -29,9 +29,10 @@ const (
 	inputOverheadBytes = 128
 	// maxTaskCount bounds the tasks of Execute that wait.
 	maxTaskCount = maxInboxBytes / 2 / inputOverheadBytes
-	// taskSlice is how long tasks may run before messages, commits and heartbeats get their turn. Otherwise
-	// a backlog of tasks would silence a leader, and the election would add to the backlog of its successor.
-	taskSlice = core.TickInterval / 2
+	// Tasks run for a slice before messages, commits and heartbeats get their turn. Otherwise a backlog of tasks would
+	// silence a leader, and the election would add to the backlog of its successor. Within these limits a slice is
+	// as long as that turn took, so that a starved node still serves its peers. Keepalives cover the longest.
+	minTaskSlice, maxTaskSlice = core.TickInterval / 2, maxKeepaliveDuration / 4
 	// statusInterval separates the updates of the result of GetStatus.
 	statusInterval = 50 * time.Millisecond
 	// maxStatusAge is the age at which the node is not ready. It has then lost its leaderships; see maxKeepaliveDuration.
@@ -57,6 +58,8 @@ type Node struct {
 	leaders    []atomic.Uint64
 	status     atomic.Pointer[publishedStatus]
 	isDiskFull atomic.Bool
+	// writeTime is the total time that the writer has spent in the store, in nanoseconds.
+	writeTime atomic.Int64
 
 	wakeup wakeup.Signal
 	writes chan []raftlog.Operation
@@ -226,9 +229,9 @@ func (n *Node) takeTask() (task func()) {
 	return task
 }
 
-// runTasks runs waiting tasks for one taskSlice.
-func (n *Node) runTasks() {
-	for start := time.Now(); time.Since(start) < taskSlice; {
+// runTasks runs waiting tasks for slice.
+func (n *Node) runTasks(slice time.Duration) {
+	for start := time.Now(); time.Since(start) < slice; {
 		task := n.takeTask()
 		if task == nil {
 			return
@@ -258,7 +261,7 @@ func (n *Node) runCore() error {
 	defer keepalives.stopSending()
 	start := time.Now()
 	start = start.Add(wakeup.GetAlignedDelay(start, time.Second) - time.Second)
-	var nextStatus time.Duration
+	var nextStatus, turnDuration time.Duration
 	for {
 		isTick := false
 		select {
@@ -271,12 +274,21 @@ func (n *Node) runCore() error {
 			}
 			n.core.WriteSynced()
 		}
-		n.runTasks()
+		n.runTasks(min(max(turnDuration, minTaskSlice), maxTaskSlice))
+		turnStart := time.Now()
 		// Waiting messages precede the tick, so that a delay here expires no timeout.
 		if n.processInbox() {
 			return ErrClosed
 		}
-		// The select above picks a ready case at random, so under load it postpones ticks.
+		// The select above picks a ready case at random, so under load it postpones syncs and ticks.
+		select {
+		case err := <-n.synced:
+			if err != nil {
+				return err
+			}
+			n.core.WriteSynced()
+		default:
+		}
 		select {
 		case <-ticker.C:
 			isTick = true
@@ -295,6 +307,7 @@ func (n *Node) runCore() error {
 		if err := n.flushOutput(keepalives); err != nil {
 			return err
 		}
+		turnDuration = time.Since(turnStart)
 	}
 }
 
@@ -320,13 +333,17 @@ func (n *Node) flushOutput(keepalives *keepaliveSender) error {
 
 func (n *Node) runWriter() {
 	for operations := range n.writes {
-		n.synced <- n.store.Write(operations)
+		start := time.Now()
+		err := n.store.Write(operations)
+		n.writeTime.Add(int64(time.Since(start)))
+		n.synced <- err
 	}
 	n.storeClosed <- n.store.Close()
 }
 
 func (n *Node) publishStatus() {
 	status := n.core.GetStatus()
+	status.WriteTime = time.Duration(n.writeTime.Load())
 	if n.err != nil {
 		status.Ready, status.NotReadyCause = false, n.err.Error()
 	} else if n.isDiskFull.Load() {

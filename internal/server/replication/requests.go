@@ -44,8 +44,14 @@ func (n *Node) enqueueRequest(shard ShardID, payloadBytes int, request func()) e
 // earlier tasks. Proposals and reads may overtake it.
 func (n *Node) Execute(task func()) error { return n.enqueueTask(task) }
 
+// ExecuteFirst is Execute for a short task that overtakes the waiting ones.
+func (n *Node) ExecuteFirst(task func()) error { return n.enqueue(0, maxInboxBytes/2, task) }
+
 // SetImpaired is [core.Core.SetImpaired]. An overloaded node drops the call, so repeat it periodically.
 func (n *Node) SetImpaired(isImpaired bool) { _ = n.Execute(func() { n.core.SetImpaired(isImpaired) }) }
+
+// SetLoaded is [core.Core.SetLoaded]. An overloaded node may drop the call, so repeat it periodically.
+func (n *Node) SetLoaded(isLoaded bool) { _ = n.ExecuteFirst(func() { n.core.SetLoaded(isLoaded) }) }
 
 // SetDraining is [core.Core.SetDraining].
 func (n *Node) SetDraining(isDraining bool) error {

@@ -37,7 +37,7 @@ type ListOptions struct {
 	Limit int
 	// Statuses, if not empty, keeps only sessions with one of these.
 	Statuses []wire.Status
-	// Search is part of the ID or of a peer's subject, in any letter case. Subject is a whole subject.
+	// Search is part of the ID, the site or a peer's subject, in any letter case. Subject is a whole subject.
 	Search, Subject string
 	Order           sessionindex.Order
 	// MinFreeze is the least duration of the longest freeze, and FrozenAfter a time that precedes the end of the latest.
@@ -57,7 +57,8 @@ type SessionPage struct {
 func (n *Node) CreateSession(ctx context.Context, id string) (*SessionDetail, error) {
 	detail, err := n.callSession(ctx, nodewire.Operation_CREATE_SESSION, id)
 	if errors.Is(err, ErrSessionNotFound) {
-		return nil, fmt.Errorf("%w: the registry shard of session %s is at its size limit", ErrUnavailable, id)
+		return nil, fmt.Errorf("%w: the registry shard of session %s is at its size limit, or holds too many "+
+			"undelivered webhook events", ErrUnavailable, id)
 	}
 	if err == nil && detail.State.HasEnded() {
 		return nil, fmt.Errorf("%w: %s", ErrSessionEnded, id)
@@ -127,4 +128,11 @@ func (n *Node) CountLiveSessions(ctx context.Context, shard replication.ShardID)
 		}
 	}
 	return liveCount, err
+}
+
+// SummarizeFreezes sums one shard's stored and open freezes. It returns nil if the shard has no leader, or one
+// that does not answer or is of an earlier release.
+func (n *Node) SummarizeFreezes(ctx context.Context, shard replication.ShardID, period *nodewire.FreezePeriod) *nodewire.FreezeSummary {
+	result, _ := n.callShard(ctx, shard, &nodewire.Call{Operation: nodewire.Operation_SUMMARIZE_FREEZES, FreezePeriod: period})
+	return result.GetFreezes()
 }

@@ -71,5 +71,5 @@ func (n *Node) validateSnapshot(shard replication.ShardID, snapshot []byte) erro
 			return fmt.Errorf("session %q has no grant", id)
 		}
 	}
-	return nil
+	return restored.ValidateCalls()
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/signalingtest"
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/wire"
@@ -57,17 +57,18 @@ func TestRepeatedRestoreContinuesAfterItsCommittedChunks(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestSessionThatEndedAfterTheBackupStaysEnded(t *testing.T) {
+func TestTokenOfASessionThatEndedAfterTheBackupStaysRefused(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the restore revived an ended session")
 	lost, snapshot := backUpSession(t)
 	_, err := lost.EndSession(t.Context(), "call")
 	require.NoError(t, err)
-	node := signalingtest.Start(t, 1, useOneShard).GetNode(1)
-	require.NoError(t, node.RestoreShard(t.Context(), 0, snapshot))
-	detail, err := node.InspectSession(t.Context(), "call")
-	require.NoError(t, err)
-	require.True(t, detail.State.HasEnded(), "the restore revived an ended session")
+	cluster := signalingtest.Start(t, 1, useOneShard)
+	require.NoError(t, cluster.GetNode(1).RestoreShard(t.Context(), 0, snapshot))
+	for _, id := range []string{"call", "not-in-the-backup"} {
+		hello := cluster.NewHello(id, token.RoleField)
+		hello.Token = cluster.IssueToken(id, token.RoleField, time.Now().Add(-time.Minute))
+		require.True(t, cluster.Connect(1, hello).ReceiveError().IsTokenRevoked, "the restore revived an ended session")
+	}
 }
 
 func TestPeerThatArrivesBeforeTheRestoreKeepsItsSession(t *testing.T) {
@@ -79,5 +80,6 @@ func TestPeerThatArrivesBeforeTheRestoreKeepsItsSession(t *testing.T) {
 	refusal := cluster.Connect(1, hello).ReceiveError()
 	require.Equal(t, wire.ErrorCode_NODE_OVERLOADED, refusal.Code, "the empty registry ended the session")
 	require.NoError(t, cluster.GetNode(1).RestoreShard(t.Context(), 0, snapshot))
+	hello.Token = cluster.IssueToken("call", token.RoleField, time.Now())
 	cluster.Connect(1, hello).WaitForGrant(func(grant *wire.Grant) bool { return grant != nil })
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/galewright/galewright/internal/server/files"
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/replication/core"
@@ -43,11 +44,12 @@ type Config struct {
 	Policy
 	ID        mesh.NodeID
 	ClusterID string
-	// Members, Bootstrap, ShardCount and AssumeDiskIntact are as in [replication.Options].
+	// Members, Bootstrap, ShardCount, AssumeDiskIntact and LostNodes are as in [replication.Options].
 	Members          []replication.Member
 	Bootstrap        bool
 	ShardCount       int
 	AssumeDiskIntact bool
+	LostNodes        []replication.NodeID
 	// Region is as in [replication.Options]. Peers prefer the nodes and relays of a near one.
 	Region string
 	// Directory holds the log, on FS if that is set.
@@ -63,11 +65,12 @@ type Config struct {
 	Keys      *token.KeySet
 	// MaxSocketCount and ResumeRate, in hellos per second, default to the values in package gateway.
 	MaxSocketCount, ResumeRate int
-	// MaxConnectionCount, if positive, limits sockets and handshakes together.
-	MaxConnectionCount int
 
 	// MeshListener and RelayListener accept plain TCP connections from signaling nodes and relays.
 	MeshListener, RelayListener net.Listener
+	// SFUListener does the same for SFUs. It is nil in a deployment without them.
+	SFUListener net.Listener
+	Storage     files.Storage
 	// Dial opens every outgoing connection. It defaults to the host's TCP stack.
 	Dial tcp.DialFunc
 	// NodeTLS, if set, secures mesh and relay connections with mutual TLS. Its RootCAs verify both directions.

@@ -70,3 +70,12 @@ func (n *Node) confirmTerm(ctx context.Context, shard replication.ShardID, term 
 		return ctx.Err()
 	}
 }
+
+// findRevokedTickets implements [pool.Config.FindRevokedTickets].
+func (n *Node) findRevokedTickets(tickets [][]byte, revoke func([][]byte)) {
+	n.callLeader(func() {
+		if revoked := n.leader.ListRevokedTickets(tickets); len(revoked) > 0 {
+			revoke(revoked)
+		}
+	})
+}

@@ -39,14 +39,6 @@ func (n *Node) FetchStats(ctx context.Context, member mesh.NodeID) (*Stats, erro
 	return stats, err
 }
 
-// FetchFreezeSummary returns the freezes that member has recorded for the last minuteCount minutes, or nil if it does not say.
-func (n *Node) FetchFreezeSummary(ctx context.Context, member mesh.NodeID, minuteCount int) *nodewire.FreezeSummary {
-	result, _ := n.calls.awaitResult(ctx, callRetryInterval, func(callID uint64) {
-		(&nodewire.GatewayMessage{StatsCallId: callID, FreezeMinuteCount: uint32(minuteCount)}).Send(incarnationNetwork{n}, member)
-	})
-	return result.GetFreezes()
-}
-
 // SetDraining makes any member hand over its shards and sockets, or take them again.
 // It keeps its replicas. A restart ends the drain.
 func (n *Node) SetDraining(ctx context.Context, member mesh.NodeID, isDraining bool) error {
@@ -69,9 +61,6 @@ func (n *Node) handleOperatorMessage(from mesh.NodeID, message *nodewire.Gateway
 		n.callGateway(func() { n.gateway.RecordSocketDemand(from, *message.SocketDemand, nodeCount) })
 	case message.SetDraining != nil:
 		n.handleDrainCall(from, message)
-	case message.FreezeMinuteCount != 0:
-		summary := n.leader.GetFreezeTrend().Summarize(n.GetClusterTime(), int(message.FreezeMinuteCount))
-		(&nodewire.GatewayMessage{CallResult: &nodewire.CallResult{Id: message.StatsCallId, Freezes: summary}}).Send(incarnationNetwork{n}, from)
 	case message.StatsCallId != 0:
 		result := &nodewire.CallResult{Id: message.StatsCallId, Stats: n.GetStats()}
 		(&nodewire.GatewayMessage{CallResult: result}).Send(incarnationNetwork{n}, from)

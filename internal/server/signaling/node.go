@@ -17,9 +17,12 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/wakeup"
+	"github.com/galewright/galewright/internal/server/admission"
+	"github.com/galewright/galewright/internal/server/files"
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/server/replication"
+	sfupool "github.com/galewright/galewright/internal/server/sfu/pool"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/signaling/leader"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
@@ -38,15 +41,21 @@ const (
 
 // Node is one running signaling node. Its methods are safe for concurrent use.
 type Node struct {
-	config      Config
-	mesh        *mesh.Mesh
-	replication *replication.Node
-	relays      *pool.Pool
-	sockets     *wsloop.Group
-	calls       callTable
-	router      router.Router
-	isDraining  atomic.Bool
-	isSaturated atomic.Bool
+	// maxConnectionCount limits the peers' sockets and handshakes together.
+	maxConnectionCount int
+	config             Config
+	mesh               *mesh.Mesh
+	replication        *replication.Node
+	relays             *pool.Pool
+	sfus               *sfupool.Pool
+	files              *files.Service
+	sockets            *wsloop.Group
+	calls              callTable
+	router             router.Router
+	isDraining         atomic.Bool
+	isSaturated        atomic.Bool
+	load               loadMeter
+	startup            startupPhase
 
 	drainMutex  sync.Mutex // protects drainGuards, and orders changes of isDraining
 	drainGuards nodewire.GuardTable
@@ -61,8 +70,9 @@ type Node struct {
 	gatewayCalls                      serializer
 	socketSemaphore, clusterSemaphore callSemaphore
 	gateway                           *gateway.Gateway
-	saturation                        saturationMonitor
 	isGatewayShutDown                 bool
+	// degradedNodes is the gateway's latest list, for other goroutines.
+	degradedNodes atomic.Pointer[[]mesh.NodeID]
 
 	// ctx ends when the node closes.
 	ctx       context.Context
@@ -77,13 +87,15 @@ func Start(config Config) (*Node, error) {
 	if config.GetWallTime == nil {
 		config.GetWallTime = time.Now
 	}
+	maxConnectionCount := config.fitDescriptorLimit(getDescriptorLimit())
 	n := &Node{
-		config:           config,
-		socketSemaphore:  make(callSemaphore, maxQueuedSocketCalls),
-		clusterSemaphore: make(callSemaphore, maxQueuedClusterCalls),
+		config:             config,
+		maxConnectionCount: maxConnectionCount,
+		socketSemaphore:    make(callSemaphore, maxQueuedSocketCalls),
+		clusterSemaphore:   make(callSemaphore, maxQueuedClusterCalls),
 	}
 	if err := n.openComponents(); err != nil {
-		for _, listener := range config.listListeners() {
+		for _, listener := range append(config.listListeners(), config.SFUListener) {
 			if listener != nil {
 				listener.Close()
 			}
@@ -94,6 +106,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.startup = newStartupPhase(n.ctx)
 	n.closeOnce = sync.OnceValue(n.closeComponents)
 	n.mesh.Handle(nodewire.LeaderChannel, n.router.HandleLeaderMessage)
 	n.mesh.Handle(nodewire.GatewayChannel, n.router.HandleGatewayMessage)
@@ -102,6 +115,10 @@ func Start(config Config) (*Node, error) {
 	n.replication.Start()
 	n.workers.Go(n.servePeers)
 	n.workers.Go(n.maintainRelayList)
+	n.workers.Go(func() { n.files.Run(n.ctx) })
+	if config.SFUListener != nil {
+		n.workers.Go(func() { n.sfus.Serve(n.ctx, config.SFUListener) })
+	}
 	n.workers.Go(func() { n.runTicker(leader.TickInterval, n.tickLeader) })
 	n.workers.Go(func() { n.runTicker(gateway.TickInterval, n.tickGateway) })
 	return n, nil
@@ -129,6 +146,7 @@ func (n *Node) openComponents() (err error) {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	n.mesh.SetSchedule(normalSchedule)
+	n.mesh.SetLoaded(true) // The first connections precede the first measurement.
 	// The leader and the log refer to each other; neither calls the other before Start.
 	dependencies, sharedClock := new(leaderDependencies), nodewire.NewSharedClock(clusterClock{n})
 	n.leader, err = leader.New(leader.Config{
@@ -136,12 +154,14 @@ func (n *Node) openComponents() (err error) {
 		ShardCount:         config.ShardCount,
 		Log:                dependencies,
 		Relays:             dependencies,
+		RelayTickets:       dependencies,
 		Network:            incarnationNetwork{n},
 		Clock:              cmp.Or[nodewire.Clock](config.LeaderClock, clusterClock{n}),
 		SharedClock:        sharedClock,
 		Random:             cryptorand.Reader,
 		OnEvent:            config.OnEvent,
 		Logger:             config.Logger,
+		GetNodeDelay:       n.load.getNodeDelay,
 		IsSaturated:        n.isSaturated.Load,
 		HasRegion:          config.Region != "",
 		MayHaveLostCommits: config.AssumeDiskIntact,
@@ -151,11 +171,12 @@ func (n *Node) openComponents() (err error) {
 	}
 	n.router = router.Router{
 		Leader: n.leader, CallLeader: n.callLeader, CallGateway: n.callGateway,
+		IsLeaderBacklogged: n.load.isLeaderBacklogged, CallLeaderFirst: n.callLeaderFirst,
 		HandleOperatorMessage: n.handleOperatorMessage, Logger: config.Logger,
 	}
 	options := n.router.AddCallbacks(replication.Options{
 		Members: config.buildMembers(), Bootstrap: config.Bootstrap, ShardCount: config.ShardCount,
-		AssumeDiskIntact: config.AssumeDiskIntact, Logger: config.Logger, Region: config.Region,
+		AssumeDiskIntact: config.AssumeDiskIntact, LostNodes: config.LostNodes, Logger: config.Logger, Region: config.Region,
 		GetWallTime: config.GetWallTime,
 	})
 	options.OnFormat = n.handleFormat
@@ -168,13 +189,18 @@ func (n *Node) openComponents() (err error) {
 	}
 	n.relays = pool.New(pool.Config{
 		Listener: config.RelayListener, TLS: config.NodeTLS, Logger: config.Logger, ServeBridge: n.serveBridge,
+		AdmissionRate: cmp.Or(config.Admission.RatePerSecond, admission.DefaultRatePerSecond), FindRevokedTickets: n.findRevokedTickets,
+	})
+	n.files = files.New(config.Storage, filesCluster{n}, config.Logger)
+	n.sfus = sfupool.New(sfupool.Config{
+		Cluster: sfuCluster{n}, Region: config.Region, TLS: config.NodeTLS, Logger: config.Logger, GetStorageID: n.files.GetStorageID,
 	})
 	dependencies.Log, dependencies.Pool, dependencies.confirmTerm = n.replication, n.relays, n.confirmTerm
 	n.leaderStats.Store(n.leader.GetStats())
 	n.gateway = gateway.New(gateway.Config{
 		ShardCount: config.ShardCount, Keys: config.Keys, Network: incarnationNetwork{n}, Clock: clusterClock{n},
 		FirstSocketID: rand.Uint64(), MaxSocketCount: config.MaxSocketCount, ResumeRate: config.ResumeRate,
-		ListBridgeURLs: n.listBridgeURLs, NodeCount: len(config.Members),
+		ListBridgeURLs: n.listBridgeURLs, GetFormat: n.leader.GetFormat, NodeCount: len(config.Members),
 		SharedClock: sharedClock, ListOtherNodes: n.listOtherNodes,
 	})
 	n.router.Gateway, n.router.GetIncarnation = n.gateway, n.replication.GetIncarnation
@@ -187,20 +213,35 @@ func (n *Node) callGateway(call func()) { n.gatewayCalls.post(n.clusterSemaphore
 func (n *Node) callLeader(call func()) { _ = n.replication.Execute(call) }
 
 // runTicker follows the wall clock, so that the batches of all nodes share Raft rounds and syncs.
-func (n *Node) runTicker(interval time.Duration, tick func()) {
-	for timer := time.NewTimer(0); ; timer.Reset(wakeup.GetAlignedDelay(time.Now(), interval)) {
+func (n *Node) runTicker(interval time.Duration, tick func(dueAt time.Time)) {
+	dueAt := time.Now()
+	for timer := time.NewTimer(0); ; timer.Reset(time.Until(dueAt)) {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-timer.C:
-			tick()
+			tick(dueAt)
 		}
+		now := time.Now()
+		dueAt = now.Add(wakeup.GetAlignedDelay(now, interval))
 	}
 }
 
-func (n *Node) tickLeader() { n.callLeader(n.leader.Tick) }
+// callLeaderFirst is callLeader for a call that overtakes the waiting ones.
+func (n *Node) callLeaderFirst(call func()) { _ = n.replication.ExecuteFirst(call) }
 
-func (n *Node) tickGateway() {
+// tickLeader does not wait behind a backlog, because it proposes the batches and grants the admissions that shorten it.
+func (n *Node) tickLeader(time.Time) {
+	if n.load.isLeaderBacklogged() {
+		n.callLeaderFirst(n.leader.Tick)
+	} else {
+		n.callLeader(n.leader.Tick)
+	}
+}
+
+func (n *Node) tickGateway(dueAt time.Time) {
+	queueDelay := max(n.sockets.GetLag(), n.load.getLeaderDelay())
+	n.load.probeLeaderDelay(n.replication.Execute)
 	n.callLeader(func() {
 		n.leaderStats.Store(n.leader.GetStats())
 		n.announceSocketDemand()
@@ -211,8 +252,9 @@ func (n *Node) tickGateway() {
 		n.gateway.SetNodeURLs(urls)
 		n.gateway.SetRegions(regions)
 		n.updateGatewayShutdown()
+		n.updateSaturation(max(queueDelay, time.Since(dueAt)))
 		n.gateway.Tick()
-		n.updateSaturation()
+		n.degradedNodes.Store(new(n.gateway.ListDegradedNodes()))
 	})
 }
 
@@ -228,7 +270,7 @@ func (n *Node) listOtherNodes() (others []mesh.NodeID) {
 func (n *Node) listClientURLs() []string {
 	urls := []string{}
 	for _, member := range n.replication.ListMembers() {
-		if url := GetClientURL(member); url != "" {
+		if url := n.getOfferedURL(member); url != "" {
 			urls = append(urls, url)
 		}
 	}

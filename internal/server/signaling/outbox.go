@@ -9,15 +9,20 @@ import (
 
 // ListOutboxes returns the committed, unacknowledged events of the shards that this node leads.
 func (n *Node) ListOutboxes(ctx context.Context) (map[replication.ShardID]*registry.Outbox, error) {
-	result := make(chan map[replication.ShardID]*registry.Outbox, 1)
-	if err := n.replication.Execute(func() { result <- n.leader.CopyOutboxes() }); err != nil {
-		return nil, err
+	return readLeader(ctx, n, n.leader.CopyOutboxes)
+}
+
+// readLeader returns the result of read, which runs on the leader's goroutine.
+func readLeader[Value any](ctx context.Context, n *Node, read func() Value) (value Value, err error) {
+	result := make(chan Value, 1)
+	if err := n.replication.Execute(func() { result <- read() }); err != nil {
+		return value, err
 	}
 	select {
-	case outboxes := <-result:
-		return outboxes, nil
+	case value = <-result:
+		return value, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return value, ctx.Err()
 	}
 }
 

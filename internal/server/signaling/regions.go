@@ -21,7 +21,7 @@ func (n *Node) describeRegions() (regions gateway.Regions) {
 		if member.Region != "" && member.Region != n.config.Region {
 			regions.Local = n.config.Region
 		}
-		url := GetClientURL(member)
+		url := n.getOfferedURL(member)
 		if url == "" {
 			continue
 		}
@@ -38,6 +38,14 @@ func (n *Node) describeRegions() (regions gateway.Regions) {
 		regions.OfNodes = nil
 	}
 	return regions
+}
+
+// getOfferedURL returns the client URL that peers get for member, or "".
+func (n *Node) getOfferedURL(member replication.Member) string {
+	if degraded := n.degradedNodes.Load(); degraded != nil && slices.Contains(*degraded, member.ID) {
+		return ""
+	}
+	return GetClientURL(member)
 }
 
 // ListTaggedURLs returns the client URLs of all nodes, each with its region if they are in several.
@@ -104,20 +112,24 @@ func sumEgress(relays []pool.Status, region string) (rate, limit int64) {
 	return rate, limit
 }
 
-// ChooseSessionID returns a result of generateID whose shard is now led in region, or else any result.
-// The second result is false if no node is in region.
+// ChooseSessionID returns a result of generateID whose shard is now led in region, or else one whose shard has
+// any leader, or else any result. The second result is false if no node is in region.
 func (n *Node) ChooseSessionID(region string, generateID func() string) (string, bool) {
 	members := slices.DeleteFunc(slices.Clone(n.replication.ListMembers()), func(member replication.Member) bool {
 		return member.Region != region
 	})
-	isNear, hasNearShard := make([]bool, n.config.ShardCount), false
-	for shard := range isNear {
-		leader := n.replication.GetLeader(replication.ShardID(shard))
-		isNear[shard] = slices.ContainsFunc(members, func(member replication.Member) bool { return member.ID == leader })
-		hasNearShard = hasNearShard || isNear[shard]
+	const withLeader, withNearLeader = 1, 2
+	ranks := make([]int, n.config.ShardCount)
+	for shard := range ranks {
+		switch leader := n.replication.GetLeader(replication.ShardID(shard)); {
+		case region != "" && slices.ContainsFunc(members, func(member replication.Member) bool { return member.ID == leader }):
+			ranks[shard] = withNearLeader
+		case leader != 0:
+			ranks[shard] = withLeader
+		}
 	}
-	for {
-		if id := generateID(); !hasNearShard || isNear[nodewire.GetShard(id, len(isNear))] {
+	for bestRank := slices.Max(ranks); ; {
+		if id := generateID(); ranks[nodewire.GetShard(id, len(ranks))] == bestRank {
 			return id, len(members) > 0
 		}
 	}

@@ -25,6 +25,9 @@ func (n *Node) maintainRelayList() {
 	files := cmp.Or(n.config.FS, vfs.Default)
 	path := files.PathJoin(n.config.Directory, relayListName)
 	stored, err := readRelayList(files, path)
+	for id, reportedAt := range stored {
+		n.relays.WithholdShare(id, time.Unix(reportedAt, 0).Add(time.Minute))
+	}
 	for ticks := time.Tick(relayListInterval); ; {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			n.config.Logger.Warn("cannot access the list of relays", "path", path, "error", err)

@@ -16,7 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func TestResetConnectionMeansThatItsProgramHasEnded(t *testing.T) {
+func TestResetConnectionIsAnnouncedWithoutAFarewell(t *testing.T) {
 	cluster := signalingtest.Start(t, 1)
 	connections := make(chan *net.TCPConn, 2)
 	transport := new(http.Transport)
@@ -46,6 +46,7 @@ func TestResetConnectionMeansThatItsProgramHasEnded(t *testing.T) {
 		request, isPeerClosed := expert.Submit(registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 1})), false
 		expert.Receive(func(message *wire.ServerMessage) bool {
 			isPeerClosed = isPeerClosed || message.GetIsPeerClosed()
+			require.False(t, message.HasPeerFarewell, sessionID)
 			return message.Reply.GetRequestId() == request.Id
 		})
 		require.True(t, isPeerClosed, sessionID)

@@ -2,10 +2,12 @@ package signaling
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/cputime"
 	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
@@ -17,8 +19,6 @@ const (
 	saturatedCPUShare = 0.7
 	// saturationWindow exceeds the work of a snapshot or of one batch of saves.
 	saturationWindow = 2 * nodewire.BatchInterval
-	// saturationHold keeps the batching from ending through its own gain.
-	saturationHold = 2 * time.Second
 	// sharedConnectionFormat is the first registry format whose nodes all accept shared mesh connections.
 	sharedConnectionFormat = 4
 )
@@ -30,29 +30,63 @@ var (
 	saturatedSchedule = mesh.Schedule{Interval: nodewire.SaturatedInterval, Phase: 10 * time.Millisecond}
 )
 
-// saturationMonitor compares the CPU time of the process with that of its threads.
-type saturationMonitor struct {
-	meter       cputime.Meter
-	saturatedAt time.Time
+// loadMeter takes the measurements of [gateway.Load].
+type loadMeter struct {
+	// probeQueuedAt is the start of the probe that waits behind the leader's tasks, or nil. lastProbeDelay is the wait of the previous one.
+	probeQueuedAt  atomic.Pointer[time.Time]
+	lastProbeDelay atomic.Int64
+	// nodeDelay is the newest result of [gateway.Gateway.GetNodeDelay].
+	nodeDelay atomic.Int64
+	// cpu and isCPUBusy belong to gatewayCalls.
+	cpu       cputime.Meter
+	isCPUBusy bool
 }
 
-func (m *saturationMonitor) recordWindow(now time.Time, cores float64, threadCount int) {
-	if cores >= saturatedCPUShare*float64(threadCount) {
-		m.saturatedAt = now
+// probeLeaderDelay passes a probe to execute, unless one is waiting.
+func (m *loadMeter) probeLeaderDelay(execute func(task func()) error) {
+	queuedAt := time.Now()
+	finish := func() {
+		m.lastProbeDelay.Store(int64(time.Since(queuedAt)))
+		m.probeQueuedAt.Store(nil)
+	}
+	if m.probeQueuedAt.CompareAndSwap(nil, &queuedAt) && execute(finish) != nil {
+		m.probeQueuedAt.Store(nil)
 	}
 }
 
-func (m *saturationMonitor) isSaturated(now time.Time) bool {
-	return now.Sub(m.saturatedAt) < saturationHold
+// getLeaderDelay returns how long the leader's tasks wait.
+func (m *loadMeter) getLeaderDelay() time.Duration {
+	delay := time.Duration(m.lastProbeDelay.Load())
+	if queuedAt := m.probeQueuedAt.Load(); queuedAt != nil {
+		return max(delay, time.Since(*queuedAt))
+	}
+	return delay
 }
 
-// updateSaturation runs in gatewayCalls. A node with few sockets has few messages, so batching would only delay them.
-func (n *Node) updateSaturation() {
-	now, monitor := time.Now(), &n.saturation
-	if monitor.meter.GetElapsed() >= saturationWindow {
-		monitor.recordWindow(now, monitor.meter.TakeCores(), runtime.GOMAXPROCS(0))
+// isLeaderBacklogged is false after a mere pause of the process, whose messages must precede the leader's tick.
+func (m *loadMeter) isLeaderBacklogged() bool {
+	return m.getNodeDelay() > 0 && m.getLeaderDelay() >= nodewire.BatchInterval
+}
+
+func (m *loadMeter) getNodeDelay() time.Duration { return time.Duration(m.nodeDelay.Load()) }
+
+func isCPUBusy(cores float64, threadCount int) bool {
+	return cores >= saturatedCPUShare*float64(threadCount)
+}
+
+// updateSaturation runs in gatewayCalls.
+func (n *Node) updateSaturation(inputDelay time.Duration) {
+	m := &n.load
+	if m.cpu.GetElapsed() >= saturationWindow {
+		m.isCPUBusy = isCPUBusy(m.cpu.TakeCores(), runtime.GOMAXPROCS(0))
 	}
-	isSaturated := monitor.isSaturated(now) && n.gateway.GetStats().OpenSockets >= nodewire.BusyPeerCount
+	isSaturated := n.gateway.RecordLoad(gateway.Load{InputDelay: inputDelay, IsCPUBusy: m.isCPUBusy})
+	m.nodeDelay.Store(int64(n.gateway.GetNodeDelay()))
+	n.replication.SetLoaded(n.gateway.IsLoaded())
+	n.mesh.SetLoaded(n.gateway.IsLoaded() || n.gateway.MayBeStarved())
+	if !n.startup.isOver() && (!n.gateway.MayBeStarved() || knowsMostLeaders(n.replication.GetStatus())) {
+		n.startup.end()
+	}
 	if n.isSaturated.Swap(isSaturated) == isSaturated {
 		return
 	}

@@ -5,22 +5,32 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 )
 
-func TestSaturationFollowsTheShareOfThreads(t *testing.T) {
-	const threadCount = 2
-	var monitor saturationMonitor
-	now := time.Unix(1e9, 0)
-	runLoad := func(duration time.Duration, cores float64) (isSaturated bool) {
-		for range duration / saturationWindow {
-			now = now.Add(saturationWindow)
-			monitor.recordWindow(now, cores, threadCount)
-		}
-		return monitor.isSaturated(now)
+func TestCPUIsBusyFromAShareOfTheThreads(t *testing.T) {
+	var meter loadMeter
+	require.Zero(t, int(100*meter.cpu.TakeCores()), "the CPU time before the first window")
+	require.False(t, isCPUBusy(1, 2))
+	require.True(t, isCPUBusy(1.8, 2))
+}
+
+func TestLeaderIsBackloggedOnlyOnASaturatedNode(t *testing.T) {
+	var meter loadMeter
+	var probes []func()
+	queueProbe := func(probe func()) error {
+		probes = append(probes, probe)
+		return nil
 	}
-	require.Zero(t, int(100*monitor.meter.TakeCores()), "the CPU time before the first window")
-	require.False(t, runLoad(time.Second, 1))
-	require.True(t, runLoad(saturationWindow, 1.8))
-	require.True(t, runLoad(saturationHold/2, 1))
-	require.False(t, runLoad(saturationHold, 1))
+	meter.probeLeaderDelay(queueProbe)
+	meter.probeLeaderDelay(queueProbe)
+	require.Len(t, probes, 1)
+
+	meter.probeQueuedAt.Store(new(time.Now().Add(-nodewire.BatchInterval)))
+	require.False(t, meter.isLeaderBacklogged(), "a pause of the process")
+	meter.nodeDelay.Store(int64(time.Second))
+	require.True(t, meter.isLeaderBacklogged())
+	probes[0]()
+	require.Nil(t, meter.probeQueuedAt.Load())
 }

@@ -1,15 +1,14 @@
 package signaling
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/files"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/wsloop"
@@ -22,13 +21,17 @@ const endpointRelayCount = 3
 
 // servePeers accepts any origin: the credential is the token in the hello, never a cookie.
 func (n *Node) servePeers() {
+	n.startup.waitUntilOver()
 	n.sockets.Serve(n.ctx, wsloop.ServerConfig{
 		Listener:           n.config.ClientListener,
 		TLS:                n.config.ClientTLS,
 		Path:               wire.SocketPath,
 		Subprotocol:        wire.Subprotocol,
+		DeferrableProtocol: wire.DeferrableProtocol,
+		StartedAt:          time.Now(),
 		Documents:          map[string]func(*http.Request) []byte{wire.EndpointsPath: n.encodeEndpoints},
-		MaxConnectionCount: cmp.Or(n.config.MaxConnectionCount, math.MaxInt),
+		Subtree:            wsloop.Subtree{Path: files.ParticipantPath, Handler: n.files.NewParticipantHandler()},
+		MaxConnectionCount: n.maxConnectionCount,
 		Open:               n.openSocket,
 		Logger:             n.config.Logger,
 	})
@@ -75,12 +78,13 @@ func (n *Node) GetPeerSentByteCount() int64 { return n.sockets.GetSentByteCount(
 // socketHandler passes one socket's input to the gateway.
 type socketHandler struct {
 	node *Node
+	conn *wsloop.Conn
 	// socket belongs to node.gatewayCalls.
 	socket *gateway.Socket
 }
 
 func (n *Node) openSocket(conn *wsloop.Conn) wsloop.Handler {
-	h := &socketHandler{node: n}
+	h := &socketHandler{node: n, conn: conn}
 	h.postCall(func() {
 		h.socket = n.gateway.OpenSocket(conn)
 		h.socket.AddOpeningDelay(time.Since(conn.GetUpgradeTime()))
@@ -98,6 +102,13 @@ func (h *socketHandler) HandleMessage(payload []byte) {
 	h.postCall(func() { h.socket.HandleMessage(payload) })
 }
 
-func (h *socketHandler) HandleClose() { h.postCall(func() { h.socket.HandleClose() }) }
+// HandleClose takes a browser's close frame for the farewell that a terminated worker cannot send.
+func (h *socketHandler) HandleClose() {
+	if h.conn.IsGoingAway() {
+		h.postCall(func() { h.socket.HandleFarewell() })
+	} else {
+		h.postCall(func() { h.socket.HandleClose() })
+	}
+}
 
 func (h *socketHandler) postCall(call func()) { h.node.gatewayCalls.post(h.node.socketSemaphore, call) }

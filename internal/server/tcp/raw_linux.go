@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -63,4 +64,46 @@ func transferWhenReady(poll func(func(uintptr) bool) error, call uintptr, name s
 		err = os.NewSyscallError(name, errno)
 	}
 	return max(length, 0), err
+}
+
+// InspectInput consumes no input, and does not block.
+func InspectInput(conn net.Conn) (state InputState) {
+	controlSocket(conn, func(descriptor int) {
+		length, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ) // It is 0 after an error.
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = InputState{
+				HasInput: length > 0, IsClosed: info.State != unix.BPF_TCP_ESTABLISHED,
+				Age: time.Duration(info.Last_data_recv) * time.Millisecond,
+			}
+		}
+	})
+	return state
+}
+
+// PeekInput returns the start of the unread input of conn, in buffer. It consumes no input, and does not block.
+func PeekInput(conn net.Conn, buffer []byte) []byte {
+	length := 0
+	controlSocket(conn, func(descriptor int) {
+		length, _, _ = unix.Recvfrom(descriptor, buffer, unix.MSG_PEEK|unix.MSG_DONTWAIT) // It is -1 after an error.
+	})
+	return buffer[:max(length, 0)]
+}
+
+// HasBacklog reports whether a connection is known to wait for the Accept of listener.
+func HasBacklog(listener net.Listener) (hasBacklog bool) {
+	controlSocket(listener, func(descriptor int) {
+		// For a listening socket, Unacked is the length of the accept queue.
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		hasBacklog = err == nil && info.Unacked > 0
+	})
+	return hasBacklog
+}
+
+// controlSocket does nothing if socket is wrapped, or closed, which its next call reports.
+func controlSocket(socket any, control func(descriptor int)) {
+	if conn, hasDescriptor := socket.(syscall.Conn); hasDescriptor {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { control(int(descriptor)) })
+		}
+	}
 }

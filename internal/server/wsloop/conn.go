@@ -43,6 +43,7 @@ type Conn struct {
 	// writeTimer runs while transport has output that stream did not accept.
 	writeTimer               *time.Timer
 	hasSentClose, isReleased bool
+	isGoingAway              bool
 }
 
 // outbox holds what other goroutines have requested since the last round.
@@ -61,6 +62,10 @@ func (c *Conn) Close() { c.updateOutbox(func() { c.outbox.isClosing = true }) }
 
 // Abort closes the socket without sending anything more.
 func (c *Conn) Abort() { c.updateOutbox(func() { c.outbox.isAborted = true }) }
+
+// IsGoingAway reports whether the other end has closed the socket with status 1001, as a browser does
+// for a page that ends. Only the handler may call it.
+func (c *Conn) IsGoingAway() bool { return c.isGoingAway }
 
 // markReady replaces the poller for a stream that has no descriptor.
 func (c *Conn) markReady() { c.updateOutbox(func() { c.outbox.isReady = true }) }
@@ -132,6 +137,8 @@ func (c *Conn) handleReadiness() {
 func (c *Conn) handleFrame(opCode ws.OpCode, payload []byte) {
 	switch {
 	case opCode == ws.OpClose:
+		status, _ := ws.ParseCloseFrameData(payload)
+		c.isGoingAway = status == ws.StatusGoingAway
 		c.appendCloseFrame(ws.StatusNormalClosure, "")
 		c.flushFrames()
 		c.release()

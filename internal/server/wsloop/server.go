@@ -40,8 +40,13 @@ type ServerConfig struct {
 	Path string
 	// Subprotocol is selected if a client offers it.
 	Subprotocol string
+	// DeferrableProtocol, if not empty, is the ALPN protocol whose clients may wait for all other handshakes.
+	DeferrableProtocol string
+	// StartedAt, if set, is when the server became able to serve. A hello does not grow stale before that.
+	StartedAt time.Time
 	// Documents maps further URL paths to functions that return public JSON.
 	Documents map[string]func(*http.Request) []byte
+	Subtree   Subtree
 	// MaxConnectionCount includes handshakes. Further connections wait in the kernel's backlog.
 	MaxConnectionCount int
 	Open               OpenFunc
@@ -57,24 +62,28 @@ type server struct {
 	ServerConfig
 	group *Group
 	// connections has a unit for each connection.
-	connections  *semaphore.Weighted
-	keyExchanges *keyExchangeThreads
+	connections *semaphore.Weighted
 }
 
 // Serve accepts sockets until the listener is closed or ctx ends.
 func (g *Group) Serve(ctx context.Context, config ServerConfig) {
+	config.TLS = throttleKeyExchanges(config.TLS)
 	s := &server{
 		ServerConfig: config, group: g,
-		connections:  semaphore.NewWeighted(int64(config.MaxConnectionCount)),
-		keyExchanges: newKeyExchangeThreads(),
+		connections: semaphore.NewWeighted(int64(config.MaxConnectionCount)),
+	}
+	if config.TLS != nil {
+		backlog := &deferringListener{Listener: config.Listener, protocol: []byte(config.DeferrableProtocol), connections: s.connections}
+		defer backlog.closeDeferred()
+		config.Listener = &throttledListener{deferringListener: backlog, ctx: ctx, threads: newKeyExchangeThreads(), startedAt: config.StartedAt}
 	}
 	listener := &limitedListener{Listener: config.Listener, ctx: ctx, connections: s.connections}
 	const unlimited = -1
 	tcp.Serve(ctx, listener, unlimited, s.serveConnection)
 }
 
-func (s *server) serveConnection(ctx context.Context, conn net.Conn) {
-	socket, err := s.upgradeConnection(ctx, conn)
+func (s *server) serveConnection(_ context.Context, conn net.Conn) {
+	socket, err := s.upgradeConnection(conn)
 	if err != nil {
 		s.connections.Release(1)
 		s.Logger.Debug("WebSocket handshake failed", "remote", conn.RemoteAddr(), "error", err)
@@ -83,16 +92,15 @@ func (s *server) serveConnection(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func (s *server) upgradeConnection(ctx context.Context, conn net.Conn) (*Conn, error) {
-	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, err
-	}
+func (s *server) upgradeConnection(conn net.Conn) (*Conn, error) {
 	base := &transport{Conn: conn}
 	var secured net.Conn = base
-	if s.TLS != nil {
-		throttled := &throttledConn{Conn: conn, ctx: ctx, threads: s.keyExchanges}
+	if throttled, isSecured := conn.(*throttledConn); isSecured {
 		defer throttled.releaseThread()
-		base.Conn, secured = throttled, tls.Server(base, s.TLS)
+		conn, secured = throttled.Conn, tls.Server(base, s.TLS)
+	}
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
 	}
 	subprotocols, upgradedAt, err := s.answerRequest(secured)
 	if err != nil {
@@ -129,6 +137,9 @@ func (s *server) answerRequest(conn net.Conn) (string, time.Time, error) {
 	if build := s.Documents[request.URL.Path]; build != nil {
 		return "", time.Time{}, cmp.Or(writeDocument(conn, build(request)), errDocumentServed)
 	}
+	if s.Subtree.containsPath(request.URL.Path) {
+		return "", time.Time{}, s.Subtree.serveRequest(conn, &raw)
+	}
 	isSupported := func(offered []byte) bool { return string(offered) == s.Subprotocol }
 	upgradedAt := time.Now()
 	_, err = ws.Upgrader{OnRequest: s.checkPath, Protocol: isSupported}.Upgrade(struct {
@@ -159,11 +170,9 @@ type limitedListener struct {
 	net.Listener
 	ctx         context.Context
 	connections *semaphore.Weighted
-	slice       timeSlice
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
-	l.slice.yieldIfExpired()
 	if err := l.connections.Acquire(l.ctx, 1); err != nil {
 		return nil, err
 	}

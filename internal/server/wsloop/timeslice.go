@@ -7,8 +7,11 @@ import (
 )
 
 const (
-	// minSliceDuration is a few key exchanges, and maxSliceDuration the runtime's own time slice.
-	minSliceDuration, maxSliceDuration = 2 * time.Millisecond, 10 * time.Millisecond
+	// sliceKeyExchangeCount key exchanges take about the runtime's own time slice. A slice is a number rather than a
+	// duration, which a process that waits for a CPU would spend without any work.
+	sliceKeyExchangeCount = 8
+	// An accept costs one unit, and a key exchange keyExchangeCost.
+	keyExchangeCost = 8
 	// pollDelay outlasts one pass of the scheduler, which polls the network only if no timer is due.
 	pollDelay = 20 * time.Microsecond
 )
@@ -16,20 +19,17 @@ const (
 // timeSlice shares a process's only thread between a backlog of handshakes and all other work. Go's scheduler has no
 // priorities, so Raft would wait behind the whole backlog at each hop; see journal/signaling-gateway.md.
 type timeSlice struct {
-	endsAt atomic.Pointer[time.Time]
+	spentCost atomic.Int64
 }
 
-// yieldIfExpired lets the other goroutines run. The next slice is as long as they
-// took, within its limits, so that a busy node still completes its handshakes.
-func (s *timeSlice) yieldIfExpired() {
-	yieldedAt := time.Now()
-	if endsAt := s.endsAt.Load(); endsAt != nil && yieldedAt.Before(*endsAt) || runtime.GOMAXPROCS(0) > 1 {
+// chargeCost lets the other goroutines run if cost ends the slice.
+func (s *timeSlice) chargeCost(cost int64) {
+	if runtime.GOMAXPROCS(0) > 1 || s.spentCost.Add(cost) < sliceKeyExchangeCount*keyExchangeCost {
 		return
 	}
 	runtime.Gosched()
 	// The scheduler polls the network only while no goroutine is runnable, or else every 10 ms.
 	time.Sleep(pollDelay)
 	runtime.Gosched()
-	now := time.Now()
-	s.endsAt.Store(new(now.Add(min(max(now.Sub(yieldedAt), minSliceDuration), maxSliceDuration))))
+	s.spentCost.Store(0)
 }

@@ -94,6 +94,9 @@ func (s *KeySet) SignClaims(claims Claims) (string, error) {
 	if claims.Site != "" {
 		content.Site = claims.Site
 	}
+	if claims.IsFromCluster {
+		content.Issuer = clusterIssuer
+	}
 	unsigned := jwt.NewWithClaims(jwt.SigningMethodHS256, content)
 	unsigned.Header["kid"] = table.signingID
 	return unsigned.SignedString(table.secrets[table.signingID])

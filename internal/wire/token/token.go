@@ -22,6 +22,8 @@ const (
 	// MaxTokenBytes limits the input that is parsed before a signature is checked.
 	// A token with the longest session ID has about 400 bytes.
 	MaxTokenBytes = 4096
+
+	clusterIssuer = "galewright-cluster"
 )
 
 // Errors returned by this package, wrapped with the cause.
@@ -54,6 +56,8 @@ type Claims struct {
 	Site      string
 	IssuedAt  time.Time
 	ExpiresAt time.Time
+	// IsFromCluster is true if the "iss" claim is clusterIssuer, so that IssuedAt is by the cluster's own clock.
+	IsFromCluster bool
 }
 
 // payload is the JSON form of Claims.
@@ -136,6 +140,6 @@ func (p *payload) toClaims() (Claims, error) {
 	site, _ := p.Site.(string)
 	return Claims{
 		SessionID: p.SessionID, Role: p.Role, Subject: p.Subject, Site: site,
-		IssuedAt: p.IssuedAt.Time, ExpiresAt: p.ExpiresAt.Time,
+		IssuedAt: p.IssuedAt.Time, ExpiresAt: p.ExpiresAt.Time, IsFromCluster: p.Issuer == clusterIssuer,
 	}, nil
 }

@@ -43,6 +43,10 @@ const (
 	Realm = "galewright"
 	// TLSNonce is valid on every TLS connection, which already proves the client's address and prevents replay.
 	TLSNonce = "tls"
+	// CheckUsernamePrefix and a random text form the username of a network check. The allocations of that credential reach only each other.
+	CheckUsernamePrefix = "check-"
+	// CheckPassword is the password of every such username.
+	CheckPassword = "check"
 )
 
 // RefreshPrompt is the type of the message, an extension of TURN, with which a relay answers ChannelData from an

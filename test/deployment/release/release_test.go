@@ -120,7 +120,7 @@ func TestOutsideModuleBuildsAgainstClient(t *testing.T) {
 	w := newWorkspace(t)
 	w.publishModule()
 	require.NoError(t, os.CopyFS(w.directory, os.DirFS("testdata")))
-	page, err := os.ReadFile(filepath.Join(w.checkout, "docs", "integration.md"))
+	page, err := os.ReadFile(filepath.Join(w.checkout, "docs", "manual", "2-integrate.md"))
 	require.NoError(t, err)
 	examples := regexp.MustCompile("(?s)```go\n(package .*?)```").FindAllSubmatch(page, -1)
 	require.Len(t, examples, 2)

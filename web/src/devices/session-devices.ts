@@ -1,5 +1,5 @@
 import type { Session } from "../page/session.js";
-import type { Status } from "../types.js";
+import type { Reason, Settings, Status, Track } from "../types.js";
 import { Device } from "./device.js";
 import { takePhoto } from "./photo.js";
 import type { DeviceChoice, DeviceList, DeviceOptions, Devices, DeviceStates } from "./types.js";
@@ -20,6 +20,10 @@ function buildSelectionError(kind: string, id: string): DOMException {
  */
 export function publishDevices(session: DeviceSession, options: DeviceOptions = {}): Devices {
   return new SessionDevices(session, options);
+}
+
+function isCaptureFault(reason: Reason | undefined): boolean {
+  return reason === "capture_stalled" || reason === "capture_frozen";
 }
 
 class SessionDevices implements Devices {
@@ -51,9 +55,19 @@ class SessionDevices implements Devices {
     };
     this.camera = new Device("video", session.role === "field" && camera, publishTracks);
     this.microphone = new Device("audio", microphone, publishTracks);
+    session.on("settings", ({ local }: Settings): void => {
+      hasEnded ||= local.finishesUploads;
+      if (hasEnded) this.close();
+    });
+    // With several tracks, the session's status may describe another one.
+    let hasTracks = false;
+    session.on("tracks", ([cameraTrack]: Track[]): void => {
+      hasTracks = true;
+      this.setCameraHung(isCaptureFault(cameraTrack?.reason));
+    });
     session.on("status", ({ status, reason }: Status): void => {
-      this.setCameraHung(reason === "capture_stalled" || reason === "capture_frozen");
-      hasEnded = status === "ended";
+      if (!hasTracks) this.setCameraHung(isCaptureFault(reason));
+      hasEnded ||= status === "ended";
       if (hasEnded) this.close();
     });
     this.retryDevices();

@@ -7,6 +7,7 @@ import type { NetworkCheck, NetworkReport } from "./types.js";
 
 /** Allows for a lookup, TCP, TLS and a request at a round trip of 2 s. */
 const FIRST_ANSWER_TIMEOUT_MS = 10_000;
+const FIRST_ANSWER_ROUND_TRIP_COUNT = 3;
 /** The later checks get this, and twice the time that the first answer took. */
 const BASE_TIMEOUT_MS = 5000;
 
@@ -50,7 +51,8 @@ export async function checkNetwork(urls: string[]): Promise<NetworkReport> {
   let isRegistryAvailable: boolean | undefined;
   const startLaterChecks = ({ node_urls: nodeUrls, relays, registry_available: isAvailable }: Endpoints): void => {
     if (isAvailable !== undefined) isRegistryAvailable ||= isAvailable;
-    const signal = AbortSignal.timeout(Math.round(BASE_TIMEOUT_MS + 2 * (performance.now() - startTime)));
+    const elapsedMs = performance.now() - startTime;
+    const signal = AbortSignal.timeout(Math.round(BASE_TIMEOUT_MS + 2 * elapsedMs));
     startNodeChecks(nodeUrls ?? [], signal);
     if (!relays?.length || pending.has("relays")) return;
     pending.set(
@@ -58,6 +60,7 @@ export async function checkNetwork(urls: string[]): Promise<NetworkReport> {
       checkRelays(
         relays.flatMap((relay: { urls: string[] }): string[] => relay.urls),
         signal,
+        elapsedMs / FIRST_ANSWER_ROUND_TRIP_COUNT,
       ),
     );
   };

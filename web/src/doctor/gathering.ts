@@ -16,6 +16,10 @@ export function isServerAnswer({ errorCode }: RTCPeerConnectionIceErrorEvent): b
   return errorCode >= 300 && errorCode < 600;
 }
 
+export function reportsServerErrors(): boolean {
+  return "onicecandidateerror" in RTCPeerConnection.prototype;
+}
+
 /** Gathers ICE candidates until the browser is done or `signal` aborts. A TURN server refuses the credentials. */
 export async function gatherCandidates(urls: string[], signal: AbortSignal): Promise<Gathering> {
   const iceServers = urls.map((url: string): RTCIceServer => ({ urls: url, username: "doctor", credential: "doctor" }));

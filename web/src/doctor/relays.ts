@@ -1,10 +1,18 @@
 import { getUrlProtocol } from "../paths/configuration.js";
 import { findUnusableUplinks, UNUSABLE_UPLINK_DETAIL, type UnusableUplink } from "../paths/uplink-probe.js";
-import { gatherCandidates, hasLookupError, isReflexive, isServerAnswer } from "./gathering.js";
+import { gatherCandidates, hasLookupError, isReflexive, isServerAnswer, reportsServerErrors } from "./gathering.js";
+import { tryRelayedCall, type RelayedCallResult } from "./relayed-call.js";
 import type { NetworkCheck } from "./types.js";
 
 /** Allows for a second interface that is far slower than the first. */
 const UPLINK_TIMEOUT_MS = 3000;
+/** A relayed call of this page with itself gets this long, and CALL_ROUND_TRIP_COUNT round trips to the relay. */
+const CALL_TIMEOUT_MS = 3000;
+/** Five for an allocation over TLS, and two each for the permission, ICE, and two exchanges each of DTLS and SCTP. */
+const CALL_ROUND_TRIP_COUNT = 20;
+
+const CALL_FAILURE_DETAIL = "the relay answers, but a call's packets do not pass";
+const CALL_REFUSAL_DETAIL = "the relay answers, but offers no test of a call";
 
 /** Over UDP a Binding response proves the transport; over TCP and TLS, the relay's refusal to allocate does. */
 async function checkRelay(turnUrl: string, signal: AbortSignal): Promise<NetworkCheck> {
@@ -22,7 +30,7 @@ async function checkRelay(turnUrl: string, signal: AbortSignal): Promise<Network
       detail: "the name was not found",
     };
   }
-  if (protocol !== "udp" && !("onicecandidateerror" in RTCPeerConnection.prototype)) {
+  if (protocol !== "udp" && !reportsServerErrors()) {
     return { ...check, ok: null, detail: "this browser does not report the relay's answer" };
   }
   return { ...check, ok: false, detail: "no answer" };
@@ -62,15 +70,43 @@ async function checkOtherUplinks(targets: string[], signal: AbortSignal): Promis
   }));
 }
 
-export async function checkRelays(urls: string[], signal: AbortSignal): Promise<NetworkCheck[]> {
+/**
+ * Amends `checks`, those of `turnUrls`, by what a call needs: a firewall may pass STUN and nothing else. The first
+ * transport that answers is tried alone, to spare a running call, and the others only if it fails.
+ */
+async function verifyRelays(turnUrls: string[], checks: NetworkCheck[], roundTripMs: number): Promise<NetworkCheck[]> {
+  const results = new Map<NetworkCheck, RelayedCallResult>();
+  const verifyCheck = async (check: NetworkCheck): Promise<void> => {
+    const signal = AbortSignal.timeout(Math.round(CALL_TIMEOUT_MS + CALL_ROUND_TRIP_COUNT * roundTripMs));
+    results.set(check, await tryRelayedCall(turnUrls[checks.indexOf(check)] ?? "", signal));
+  };
+  const [first, ...others] = checks.filter(({ ok }: NetworkCheck): boolean => ok !== false);
+  if (first) await verifyCheck(first);
+  if (first && results.get(first) === "failed") await Promise.all(others.map(verifyCheck));
+  return checks.map((check: NetworkCheck): NetworkCheck => {
+    const result = results.get(check);
+    if (result === "passed") return { ...check, ok: true, detail: "" };
+    if (result === "refused" && check.ok) return { ...check, detail: CALL_REFUSAL_DETAIL };
+    return result === "failed" ? { ...check, ok: false, detail: check.ok ? CALL_FAILURE_DETAIL : "no answer" } : check;
+  });
+}
+
+/** `nodeRoundTripMs` stands in for the round trip to a relay that does not answer over UDP. */
+export async function checkRelays(
+  urls: string[],
+  signal: AbortSignal,
+  nodeRoundTripMs: number,
+): Promise<NetworkCheck[]> {
   const turnUrls = urls.filter((url: string): boolean => url.startsWith("turn"));
   const checks = await Promise.all(turnUrls.map((url: string): Promise<NetworkCheck> => checkRelay(url, signal)));
   const udpChecks = checks.filter(({ ok, protocol }: NetworkCheck): boolean => ok === true && protocol === "udp");
-  const timeoutMs = 1000 + 2 * Math.max(0, ...udpChecks.map(({ roundTrip }: NetworkCheck): number => roundTrip ?? 0));
+  const roundTripMs = Math.max(0, ...udpChecks.map(({ roundTrip }: NetworkCheck): number => roundTrip ?? 0));
+  const timeoutMs = 1000 + 2 * roundTripMs;
   const targets = udpChecks.map(({ target }: NetworkCheck): string => target);
-  const laterChecks = await Promise.all([
+  const results = await Promise.all([
+    verifyRelays(turnUrls, checks, roundTripMs || nodeRoundTripMs),
     checkNat(targets, AbortSignal.timeout(timeoutMs)),
     checkOtherUplinks(targets, AbortSignal.timeout(timeoutMs + UPLINK_TIMEOUT_MS)),
   ]);
-  return [...checks, ...laterChecks.flat()];
+  return results.flat();
 }

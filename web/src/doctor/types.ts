@@ -11,7 +11,7 @@ export interface NetworkCheck {
 }
 
 export interface NetworkReport {
-  /** Whether a signaling node and a relay were reached and the registry works, which is what a call needs. */
+  /** Whether a signaling node was reached, a relay has carried a test call and the registry works, which is what a call needs. */
   ok: boolean;
   checks: NetworkCheck[];
   /** What to do about the failed checks, in English. */

@@ -12,6 +12,6 @@ export interface AudioInputs {
 
 /** The engine calls these as `EngineHost.audio`. */
 export interface AudioCommands {
-  /** `capturedAt` is in microseconds on the other peer's clock. */
-  playAudio(capturedAt: number, payload: Uint8Array): void;
+  /** `capturedAt` is in microseconds on the other peer's clock. `speaker` is 0 unless that peer is an SFU. */
+  playAudio(capturedAt: number, payload: Uint8Array, speaker: number): void;
 }

@@ -32,10 +32,16 @@ export interface MessageInputs {
 }
 
 export interface MessageCommands {
-  deliverMessage(topic: string, data: Uint8Array, latestValue: boolean): void;
+  deliverMessage(topic: string, data: Uint8Array, latestValue: boolean, sender: string, isRoster: boolean): void;
 }
 
 export interface MessagePageApi {
   /** Resolves when the application has received the message. */
-  deliverMessage(topic: string, data: Uint8Array, latestValue: boolean): Promise<void>;
+  deliverMessage(
+    topic: string,
+    data: Uint8Array,
+    latestValue: boolean,
+    sender: string,
+    isRoster: boolean,
+  ): Promise<void>;
 }

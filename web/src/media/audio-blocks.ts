@@ -15,16 +15,23 @@ export interface PlayoutState {
   droppedMs: number;
 }
 
-export interface CapturedBlock {
+/** The worklet plays and mixes one channel for each speaker. */
+export interface ChannelState {
+  playout: PlayoutState;
+  /** The number of PlayoutBlocks that the channel has received, and that `playout` therefore describes. */
+  receivedBlockCount: number;
+}
+
+/** It has the state of channel 0. */
+export interface CapturedBlock extends ChannelState {
   samples: Float32Array<ArrayBuffer>;
   sampleRate: number;
   /** The AudioContext's time of the first sample. */
   timestamp: number;
   /** The value of Date.now() when the block was complete. A worklet has no other clock in common with the worker. */
   wallTime: number;
-  playout: PlayoutState;
-  /** The number of PlayoutBlocks that the worklet has received, and that `playout` therefore describes. */
-  receivedBlockCount: number;
+  /** The channels from 1 on, which only a group call has. */
+  otherChannels?: ChannelState[];
 }
 
 /** Bounds how much later than its earliest possible arrival sound is due. */
@@ -41,6 +48,8 @@ export interface PlayoutBlock {
   /** The time of the first sample on the other peer's clock. */
   capturedAt: number;
   limits: BufferLimits;
+  /** The default is 0. */
+  channel?: number;
 }
 
 export interface WorkletOptions {

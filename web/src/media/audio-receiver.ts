@@ -68,8 +68,13 @@ export class AudioReceiver {
     this.acknowledgedBlockCount = count;
   }
 
-  handlePlayoutState(playout: PlayoutState, renderedAt: number): void {
+  /** Unlike handlePlayoutState, it does not call the engine. */
+  setPlayoutState(playout: PlayoutState, renderedAt: number): void {
     [this.playout, this.renderedAt] = [playout, renderedAt];
+  }
+
+  handlePlayoutState(playout: PlayoutState, renderedAt: number): void {
+    this.setPlayoutState(playout, renderedAt);
     const now = performance.now();
     this.decodeHeldPackets(now);
     if (renderedAt - this.reportedAt < REPORT_INTERVAL_MS) return;

@@ -2,14 +2,10 @@ import type { Engine } from "../engine-module.js";
 import { BLOCK_DURATION_MS, type AudioDeviceState, type CapturedBlock } from "./audio-blocks.js";
 import { AudioFormatSelector, type AudioFormat } from "./audio-format.js";
 import { SilenceSuppressor } from "./audio-silence.js";
-import { CaptureClock } from "./capture-clock.js";
+import { MicrophoneClock } from "./microphone-clock.js";
 
 /** Sound is this much older than its block: 10 ms in the track's buffer, and the 6.5 ms that Opus looks ahead. */
 const PIPELINE_LATENCY_MS = 16.5;
-/** An AudioContext's clock loses the time of each glitch, which this ratio lets the capture times regain. */
-const MAX_DRIFT_RATIO = 0.05;
-/** No device renders so far ahead. A greater error follows a suspension, during which the context's clock stood still. */
-const MAX_CLOCK_ERROR_MS = 200;
 
 /** Encodes the microphone's blocks as Opus and passes them to the engine. It runs in the worker. */
 export class AudioSender {
@@ -22,7 +18,7 @@ export class AudioSender {
   private format: AudioFormat = this.formatSelector.selectFormat(performance.now(), 0);
   private encoder: BlockEncoder | undefined;
   private readonly suppressor = new SilenceSuppressor();
-  private clock = new CaptureClock(MAX_DRIFT_RATIO);
+  private readonly clock = new MicrophoneClock();
 
   constructor(private readonly enterEngine: () => Pick<Engine, "sendAudio">) {}
 
@@ -34,12 +30,7 @@ export class AudioSender {
   sendBlock(block: CapturedBlock, renderedAt: number): void {
     if (typeof AudioEncoder === "undefined") return;
     const { samples, sampleRate, timestamp } = block;
-    const latestStart = renderedAt - BLOCK_DURATION_MS;
-    let capturedAt = this.clock.convertTimestamp(timestamp, latestStart);
-    if (latestStart - capturedAt > MAX_CLOCK_ERROR_MS) {
-      this.clock = new CaptureClock(MAX_DRIFT_RATIO);
-      capturedAt = this.clock.convertTimestamp(timestamp, latestStart);
-    }
+    const capturedAt = this.clock.convertTimestamp(timestamp, renderedAt - BLOCK_DURATION_MS);
     // A dead microphone renders zeros, which must not count as sound. Samples show its return a second before its track does.
     if (!this.microphone.isMicrophoneLive && samples.every((sample: number): boolean => sample === 0)) return;
     this.suppressor.addBlock(capturedAt, samples);

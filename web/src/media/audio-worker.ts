@@ -1,13 +1,13 @@
 import type { Engine } from "../engine-module.js";
 import type { AudioDeviceState, CapturedBlock } from "./audio-blocks.js";
-import { AudioReceiver } from "./audio-receiver.js";
+import { AudioChannels } from "./audio-channels.js";
 import { AudioSender } from "./audio-sender.js";
 
 const ROUTE_POLL_INTERVAL_MS = 250;
 
 /** The sound of both directions in the engine's worker, between the audio worklet and the engine. */
 export class WorkerAudio {
-  readonly receiver: AudioReceiver;
+  readonly receiver: AudioChannels;
   private readonly sender: AudioSender;
   private polledAt: number = -Infinity;
 
@@ -15,7 +15,7 @@ export class WorkerAudio {
     private readonly enterEngine: () => Engine,
     private readonly workletPort: MessagePort,
   ) {
-    this.receiver = new AudioReceiver(enterEngine, workletPort);
+    this.receiver = new AudioChannels(enterEngine, workletPort);
     this.sender = new AudioSender(enterEngine);
   }
 
@@ -38,8 +38,7 @@ export class WorkerAudio {
       this.receiver.setRoundTrip(this.enterEngine().getMinRoundTrip());
     }
     const renderedAt = now - Math.max(0, Date.now() - block.wallTime);
-    this.receiver.acknowledgeBlocks(block.receivedBlockCount);
-    this.receiver.handlePlayoutState(block.playout, renderedAt);
+    this.receiver.handleChannelStates([block, ...(block.otherChannels ?? [])], renderedAt);
     this.sender.sendBlock(block, renderedAt);
   }
 }

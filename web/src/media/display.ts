@@ -1,4 +1,4 @@
-/** The video track of `remoteStream`, which stays the same for the whole session. It runs on the page's thread. */
+/** The MediaStreamTrack of a received track, which stays the same while it is subscribed. It runs on the page's thread. */
 export class Display {
   readonly track: MediaStreamTrack;
   /** Lets the worker write pictures to the track. Without it, the worker calls `drawPicture`. */
@@ -22,6 +22,5 @@ export class Display {
     const canvas = this.context?.canvas;
     if (canvas && (canvas.width !== width || canvas.height !== height)) Object.assign(canvas, { width, height });
     this.context?.drawImage(picture, 0, 0);
-    picture.close();
   }
 }

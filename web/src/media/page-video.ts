@@ -1,8 +1,10 @@
 import type { Remote } from "comlink";
-import type { VideoPageApi } from "../engine-api/video.js";
-import type { Settings } from "../types.js";
+import { CAMERA_TRACK, type VideoPageApi } from "../engine-api/video.js";
+import type { Settings, Status } from "../types.js";
 import { Camera } from "./camera.js";
 import { Display } from "./display.js";
+import { PageTracks, validateTrackId, type TrackPlayback } from "./page-tracks.js";
+import { describePictureFault } from "./picture-mark.js";
 import { PlayerSet } from "./player-set.js";
 import { Recording, type RecordingSources } from "./recording.js";
 import type { FrameSize } from "./resolution.js";
@@ -12,6 +14,7 @@ import type { WorkerVideo } from "./worker-video.js";
 export class PageVideo {
   readonly display = new Display();
   readonly players: PlayerSet;
+  readonly tracks: PageTracks;
   private readonly camera: Camera;
   private readonly recordings = new Set<Recording>();
   private localTracks: { video?: MediaStreamTrack; audio?: MediaStreamTrack } = {};
@@ -22,28 +25,43 @@ export class PageVideo {
   constructor(
     private readonly worker: Remote<WorkerVideo>,
     private readonly remoteStream: MediaStream,
+    private readonly getCameraStatus: () => Status,
   ) {
     this.camera = new Camera(worker.sender);
-    this.players = new PlayerSet(remoteStream, worker);
+    this.players = new PlayerSet(remoteStream, worker, CAMERA_TRACK);
+    this.tracks = new PageTracks(worker);
   }
 
   buildPageApi(): VideoPageApi {
-    const { camera, display, players } = this;
     return {
-      sampleCamera: camera.sampleFrame.bind(camera),
-      drawPicture: display.drawPicture.bind(display),
-      pictureChanged: players.handlePictureWritten.bind(players),
+      sampleCamera: (trackId: number): VideoFrame | null =>
+        (trackId === CAMERA_TRACK ? this.camera : this.tracks.cameras.get(trackId))?.sampleFrame() ?? null,
+      drawPicture: (picture: VideoFrame, trackId: number): void => {
+        this.findPlayback(trackId)?.display.drawPicture(picture);
+        picture.close();
+      },
+      pictureChanged: (trackId: number): void => this.findPlayback(trackId)?.players.handlePictureWritten(),
     };
+  }
+
+  findPlayback(trackId: number): TrackPlayback | undefined {
+    return trackId === CAMERA_TRACK ? this : this.tracks.playbacks.get(trackId);
+  }
+
+  attachTrack(trackId: number, element: HTMLVideoElement): () => void {
+    validateTrackId(trackId);
+    return trackId === CAMERA_TRACK || this.isClosed
+      ? this.players.attachPlayer(element, false)
+      : this.tracks.attachTrack(trackId, element);
   }
 
   /** `subscribeToSettings` calls its listener with the current settings, and then with each change. */
   handleEngineStarted(subscribeToSettings: (listener: (settings: Settings) => void) => void): void {
     // Only Chromium, which alone has this stream, is known to apply the colour space of a decoder's configuration.
-    if (this.display.writable) void this.worker.announceColorSpace();
+    void this.worker.announceDecoders(this.display.writable !== undefined);
     subscribeToSettings(({ local, remote }: Settings): void => {
       this.isMuted = local.muted;
       this.isPaused = local.videoPaused || remote.videoPaused;
-      void this.worker.sender.setPaused(this.isPaused);
       this.updateRecordings();
     });
   }
@@ -66,6 +84,7 @@ export class PageVideo {
   close(): void {
     this.isClosed = true;
     this.players.close();
+    this.tracks.close();
     this.publishTracks(undefined, undefined);
     this.display.track.stop();
   }
@@ -80,6 +99,7 @@ export class PageVideo {
     return {
       video: this.remoteStream.getVideoTracks()[0] ?? (this.isPaused ? undefined : video),
       audio: [...this.remoteStream.getAudioTracks(), ...(audio && !this.isMuted ? [audio] : [])],
+      mark: describePictureFault(this.getCameraStatus(), this.isPaused, this.players.getWrittenPictureAge()),
     };
   }
 }

@@ -30,6 +30,11 @@ export class PictureWriter {
     if (!this.isWriting) this.writePicture(this.newest?.clone() ?? createBlankPicture(), ignoreClosure);
   }
 
+  close(): void {
+    this.newest?.close();
+    this.newest = undefined;
+  }
+
   private async flushPictures(): Promise<void> {
     this.isWriting = true;
     while (this.newest && this.onWritten) {

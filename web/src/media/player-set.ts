@@ -22,12 +22,12 @@ function listMediaElements(root: ParentNode, isDeep: boolean): HTMLMediaElement[
 
 /** What the players ask of the engine's worker. */
 export interface PictureSource {
-  setPlayerStalled(isStalled: boolean): Promise<void>;
-  repeatPicture(): Promise<void>;
+  setPlayerStalled(isStalled: boolean, trackId: number): Promise<void>;
+  repeatPicture(trackId: number): Promise<void>;
 }
 
 /**
- * The media elements that play the call: those that the application has attached, and those in the document to
+ * The media elements that play one track of the call, with the sound if it is the camera: those that the application has attached, and those in the document to
  * which it has given a track of `remoteStream` itself. It runs on the page's thread.
  */
 export class PlayerSet implements PlayerListener {
@@ -36,7 +36,7 @@ export class PlayerSet implements PlayerListener {
   /** The value of pictureWrittenAt when a picture was last presented, or could not be seen anyway. */
   private pictureShownAt: number | undefined;
   private isStalled: boolean = false;
-  private renderCallbackId: number = 0;
+  private cancelRenderCallback: (() => void) | undefined;
   private searchCount: number = 0;
   private unobservedPictureCount: number = 0;
   private speakerId: string | undefined;
@@ -46,6 +46,7 @@ export class PlayerSet implements PlayerListener {
   constructor(
     private readonly remoteStream: MediaStream,
     private readonly source: PictureSource,
+    private readonly trackId: number,
   ) {
     const { signal } = this.closure;
     observeStreamAssignments();
@@ -54,7 +55,7 @@ export class PlayerSet implements PlayerListener {
     }
   }
 
-  attachPlayer(element: HTMLMediaElement): () => void {
+  attachPlayer(element: HTMLMediaElement, hasSound: boolean = true): () => void {
     if (!("srcObject" in (Object(element) as object))) {
       throw new TypeError(
         `galewright: attachPlayer expects a <video> or <audio> element, got ${Object.prototype.toString.call(element)}`,
@@ -63,7 +64,10 @@ export class PlayerSet implements PlayerListener {
     if (this.closure.signal.aborted) return ignoreClosure;
     // Chromium plays no sound while a stream's video track has had no picture, so that track is added later.
     const hasPicture = this.pictureWrittenAt !== undefined;
-    const stream = new MediaStream(hasPicture ? this.remoteStream.getTracks() : this.remoteStream.getAudioTracks());
+    const stream = new MediaStream([
+      ...(hasSound ? this.remoteStream.getAudioTracks() : []),
+      ...(hasPicture || !hasSound ? this.remoteStream.getVideoTracks() : []),
+    ]);
     const player = this.addPlayer(element, stream, true);
     player.keepPlaying(performance.now());
     return (): void => {
@@ -79,8 +83,11 @@ export class PlayerSet implements PlayerListener {
       .map(({ element }: Player): HTMLMediaElement => element);
   }
 
+  /** Whether an element has been attached for the sound. */
   isAttached(): boolean {
-    return this.listPlayers().some((player: Player): boolean => player.isAttached);
+    return this.listPlayers().some(
+      ({ isAttached, stream }: Player): boolean => isAttached && stream.getAudioTracks().length > 0,
+    );
   }
 
   /** Whether the autoplay policy keeps an element silent until the user clicks. */
@@ -107,13 +114,18 @@ export class PlayerSet implements PlayerListener {
     return this.pictureShownAt === undefined ? null : performance.now() - this.pictureShownAt;
   }
 
+  /** Returns the time since the newest picture entered the track, whether or not a player has presented it. */
+  getWrittenPictureAge(): number | null {
+    return this.pictureWrittenAt === undefined ? null : performance.now() - this.pictureWrittenAt;
+  }
+
   handlePictureWritten(): void {
     const now = performance.now();
     const isFirst = this.pictureWrittenAt === undefined;
     this.pictureWrittenAt = now;
     for (const player of this.players.values()) {
       if (isFirst && player.isAttached)
-        for (const track of this.remoteStream.getTracks()) player.stream.addTrack(track);
+        for (const track of this.remoteStream.getVideoTracks()) player.stream.addTrack(track);
       player.handlePictureWritten(now);
     }
     if (this.listVisiblePlayers().length === 0) this.pictureShownAt = now;
@@ -136,7 +148,7 @@ export class PlayerSet implements PlayerListener {
   /** Each element keeps its last picture. */
   close(): void {
     clearInterval(this.timer);
-    cancelAnimationFrame(this.renderCallbackId);
+    this.cancelRenderCallback?.();
     this.closure.abort();
     for (const element of this.players.keys()) this.removePlayer(element);
   }
@@ -165,6 +177,7 @@ export class PlayerSet implements PlayerListener {
   }
 
   private discoverPlayers(): void {
+    observeStreamAssignments();
     for (const { element, stream, isAttached } of this.players.values()) {
       // An application takes an attached element back by giving it another stream.
       const hasStream = element.srcObject === stream;
@@ -191,12 +204,16 @@ export class PlayerSet implements PlayerListener {
     const now = performance.now();
     this.discoverPlayers();
     for (const player of this.players.values()) player.keepPlaying(now);
-    if (this.listPlayers().some((player: Player): boolean => player.needsPicture())) void this.source.repeatPicture();
+    if (this.listPlayers().some((player: Player): boolean => player.needsPicture()))
+      void this.source.repeatPicture(this.trackId);
     if (this.listVisiblePlayers().length === 0) this.setStalled(false);
-    cancelAnimationFrame(this.renderCallbackId);
-    if (this.listPlayers().some((player: Player): boolean => player.isStalled(now))) {
-      this.renderCallbackId = requestAnimationFrame((): void => this.confirmStall());
-    }
+    this.cancelRenderCallback?.();
+    const owner = this.listPlayers()
+      .find((player: Player): boolean => player.isStalled(now))
+      ?.getWindow();
+    if (!owner) return;
+    const callbackId = owner.requestAnimationFrame((): void => this.confirmStall());
+    this.cancelRenderCallback = (): void => owner.cancelAnimationFrame(callbackId);
   }
 
   /** It runs in a rendering step, after the elements' own callbacks, so a busy or covered page is not a stall. */
@@ -208,6 +225,6 @@ export class PlayerSet implements PlayerListener {
   }
 
   private setStalled(isStalled: boolean): void {
-    if (isStalled !== this.isStalled) void this.source.setPlayerStalled((this.isStalled = isStalled));
+    if (isStalled !== this.isStalled) void this.source.setPlayerStalled((this.isStalled = isStalled), this.trackId);
   }
 }

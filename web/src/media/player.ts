@@ -40,9 +40,7 @@ export class Player {
   private restartedAt: number = -Infinity;
   private frameCallbackId: number = 0;
   private readonly closure = new AbortController();
-  private readonly viewportObserver = new IntersectionObserver((entries: IntersectionObserverEntry[]): void => {
-    this.isInViewport = entries.at(-1)?.isIntersecting ?? true;
-  });
+  private readonly viewportObserver: IntersectionObserver;
 
   /** `isAttached` is false for an element whose `stream` the application has set itself. */
   constructor(
@@ -59,9 +57,19 @@ export class Player {
     this.isPlaying = !element.paused && !isAttached;
     // The application's element can have played and been paused before the SDK finds it.
     if (!isAttached && element.currentTime > 0) this.recordUserPause();
+    this.viewportObserver = new (this.getWindow().IntersectionObserver)(
+      (entries: IntersectionObserverEntry[]): void => {
+        this.isInViewport = entries.at(-1)?.isIntersecting ?? true;
+      },
+    );
     this.viewportObserver.observe(element);
     this.observePresentation();
     if (isAttached) Object.assign(element, { srcObject: stream, playsInline: true });
+  }
+
+  /** A popup renders independently of its opener, which may be hidden. */
+  getWindow(): Window & typeof globalThis {
+    return this.element.ownerDocument.defaultView ?? window;
   }
 
   /** Whether the user can see the element's picture. */

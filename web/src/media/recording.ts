@@ -1,5 +1,6 @@
 import { ignoreClosure } from "../streams.js";
 import { Display } from "./display.js";
+import { drawPictureMark } from "./picture-mark.js";
 import type { FrameSize } from "./resolution.js";
 
 const FRAME_RATE = 15;
@@ -12,6 +13,8 @@ const CONTEXT_OPTIONS = { sinkId: { type: "none" } } as AudioContextOptions;
 export interface RecordingSources {
   video: MediaStreamTrack | undefined;
   audio: MediaStreamTrack[];
+  /** Says why the picture is not live, or is "". */
+  mark: string;
 }
 
 /**
@@ -31,6 +34,7 @@ export class Recording {
     playsInline: true,
   });
   private videoTrack: MediaStreamTrack | undefined;
+  private mark: string = "";
   private readonly resumeTimer: ReturnType<typeof setInterval>;
 
   /** `getSources` returns undefined once the session has closed. */
@@ -62,6 +66,7 @@ export class Recording {
     const tracks = [...this.mix.stream.getTracks(), this.display.track];
     const isInUse = tracks.some((track: MediaStreamTrack): boolean => track.readyState === "live");
     const sources = isInUse ? this.getSources() : undefined;
+    this.mark = sources?.mark ?? "";
     if (sources?.video !== this.videoTrack) {
       this.videoTrack = sources?.video;
       this.video.srcObject = this.videoTrack ? new MediaStream([this.videoTrack]) : null;
@@ -109,6 +114,7 @@ export class Recording {
       const [width, height] = [scale * video.videoWidth, scale * video.videoHeight];
       context?.drawImage(video, (canvas.width - width) / 2, (canvas.height - height) / 2, width, height);
     }
+    if (context && this.mark) drawPictureMark(context, this.mark);
     const frame = new VideoFrame(canvas, { timestamp: Math.round(1000 * performance.now()) });
     if (this.writer) this.writer.write(frame).catch((): void => frame.close());
     else this.display.drawPicture(frame);

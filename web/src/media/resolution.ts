@@ -1,4 +1,5 @@
 import type { EncoderLoad } from "./encoder-load.js";
+import type { EncoderOvershoot } from "./encoder-overshoot.js";
 
 /** Fractions of the camera's width and height. */
 const SCALES: number[] = [1, 3 / 4, 1 / 2, 3 / 8, 1 / 4, 3 / 16, 1 / 8, 3 / 32, 1 / 16];
@@ -8,8 +9,12 @@ const MIN_PIXEL_COUNT = 160 * 90;
 const MIN_DETAILED_PIXEL_COUNT = 320 * 180;
 /** Bits per second that each pixel needs: 550 kbit/s for 1280×720. */
 const BITRATE_PER_PIXEL = 0.6;
-/** Below this bitrate each pixel needs more, since a small picture has less redundancy and the same headers. */
 const SMALL_PICTURE_BITRATE = 250_000;
+/**
+ * Below that bitrate, the pixel count is also proportional to this power of it. The best picture is the largest whose
+ * frames keep their planned size. The safe exponent allows for fast motion and Firefox. See journal/picture-size.md.
+ */
+const SIZE_EXPONENTS = { safe: 0.5, best: -0.2 } as const;
 /** A preference for sharpness keeps this many times as many pixels at one bitrate. */
 const SHARPNESS_FACTOR = 4;
 /** A larger size needs this much more than its bitrate. */
@@ -36,6 +41,12 @@ export interface FrameSize {
   height: number;
 }
 
+/** The result has even dimensions, which H.264 needs. */
+export function scaleSize({ width, height }: FrameSize, scale: number): FrameSize {
+  const scaleLength = (length: number): number => 2 * Math.max(Math.floor((length * scale) / 2), 1);
+  return { width: scaleLength(width), height: scaleLength(height) };
+}
+
 /** Chooses the encoded size from the bitrates that the engine plans. */
 export class ResolutionSelector {
   private scale: number | undefined;
@@ -49,6 +60,7 @@ export class ResolutionSelector {
   constructor(
     private readonly preferSharpness: boolean,
     private readonly load: Pick<EncoderLoad, "maxPixelCount">,
+    private readonly overshoot?: Pick<EncoderOvershoot, "followsPlans">,
   ) {}
 
   /** `isRestart` means that the change of `bitrate` costs a keyframe anyway, so a smaller size need not wait. */
@@ -91,15 +103,15 @@ export class ResolutionSelector {
     if (scale !== this.scale) this.surplusMs = this.shortageMs = 0;
     this.hasDecreased ||= scale < (this.scale ?? 0);
     this.scale = scale;
-    // H.264 needs even dimensions.
-    const scaleLength = (length: number): number => 2 * Math.max(Math.floor((length * scale) / 2), 1);
-    return { width: scaleLength(camera.width), height: scaleLength(camera.height) };
+    return scaleSize(camera, scale);
   }
 
   private findScale({ width, height }: FrameSize, bitrate: number): number {
+    const exponent = this.overshoot?.followsPlans ? SIZE_EXPONENTS.best : SIZE_EXPONENTS.safe;
+    const share = Math.min(bitrate / SMALL_PICTURE_BITRATE, 1) ** exponent;
     const affordableCount = this.preferSharpness
       ? Math.max((SHARPNESS_FACTOR * bitrate) / BITRATE_PER_PIXEL, MIN_DETAILED_PIXEL_COUNT)
-      : Math.max((bitrate / BITRATE_PER_PIXEL) * Math.min(bitrate / SMALL_PICTURE_BITRATE, 1) ** 0.5, MIN_PIXEL_COUNT);
+      : Math.max((share * bitrate) / BITRATE_PER_PIXEL, MIN_PIXEL_COUNT);
     const maxPixelCount = Math.min(affordableCount, Math.max(this.load.maxPixelCount, MIN_DETAILED_PIXEL_COUNT));
     return SCALES.find((scale: number): boolean => width * height * scale ** 2 <= maxPixelCount) ?? Math.min(...SCALES);
   }

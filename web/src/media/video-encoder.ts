@@ -1,20 +1,19 @@
 import type { FramePlan, VideoInputs } from "../engine-api/video.js";
 import type { VideoCodec } from "../types.js";
+import { CODEC_STRINGS } from "./codecs.js";
 import { buildTrailer, DEFAULT_COLOR_SPACE_INDEX, findColorSpaceIndex } from "./color-space.js";
 import { EncoderRate, type RateMode } from "./encoder-rate.js";
 import { FrameConverter } from "./frame-converter.js";
 import type { FrameSize } from "./resolution.js";
 
-/** H.264 is Constrained Baseline at level 5.1, which covers every camera size. */
-const CODEC_STRINGS: Record<VideoCodec, string> = { vp8: "vp8", h264: "avc1.42e033" };
 /** An encoder that holds this many frames is not a real-time one. Firefox's H.264 encoder holds 42. */
 const MAX_PENDING_COUNT = 8;
 
 /**
- * An encoder that still holds this many frames when the next is captured does not keep up. VP8 is encoded in software.
+ * An encoder that still holds this many frames when the next is captured does not keep up. VP8 and AV1 are encoded in software.
  * H.264 may be encoded in hardware, whose pipeline holds several frames at any load.
  */
-const BEHIND_PENDING_COUNTS: Record<VideoCodec, number> = { vp8: 2, h264: 5 };
+const BEHIND_PENDING_COUNTS: Record<VideoCodec, number> = { vp8: 2, h264: 5, av1: 2 };
 /** A busy encoder gets another frame after this long, because it may have dropped those that are pending. */
 const OUTPUT_TIMEOUT_MS = 400;
 
@@ -43,6 +42,7 @@ function selectRateMode(codec: VideoCodec): RateMode {
 /** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
 export class FrameEncoder {
   private encoder: VideoEncoder | undefined;
+  private codec: VideoCodec;
   private size: FrameSize = { width: 0, height: 0 };
   private readonly rate: EncoderRate;
   private submittedAt: number = 0;
@@ -55,11 +55,14 @@ export class FrameEncoder {
   /** The frames in the encoder, oldest first. */
   private pending: { plan: FramePlan; timestamp: number; isReconfigured: boolean }[] = [];
 
+  /** `handleOutput` gets the size of each frame, and its plan with what the encoder really did. */
   constructor(
     private readonly enterEngine: () => Pick<VideoInputs, "frameEncoded">,
-    private codec: VideoCodec,
+    private preferredCodec: VideoCodec,
+    private readonly handleOutput?: (plan: FramePlan, size: number) => void,
   ) {
-    this.rate = new EncoderRate(selectRateMode(codec));
+    this.codec = preferredCodec;
+    this.rate = new EncoderRate(selectRateMode(preferredCodec));
   }
 
   isBehind(): boolean {
@@ -87,8 +90,11 @@ export class FrameEncoder {
     if (this.pending.length >= MAX_PENDING_COUNT) {
       this.handleFailure(new Error(`no output for ${MAX_PENDING_COUNT} frames`));
     }
-    const isChromiumVp8 = this.codec === "vp8" && frame.rotation !== undefined;
-    const savesThreads = isChromiumVp8 && selectedSize.width * selectedSize.height === FOUR_THREAD_PIXEL_COUNT;
+    const isChromium = frame.rotation !== undefined;
+    // Firefox's AV1 encoder takes several frame intervals for one frame.
+    this.setCodec(this.preferredCodec === "av1" && !(plan.allowsAv1 && isChromium) ? "vp8" : this.preferredCodec);
+    const savesThreads =
+      isChromium && this.codec === "vp8" && selectedSize.width * selectedSize.height === FOUR_THREAD_PIXEL_COUNT;
     const size = { width: selectedSize.width - (savesThreads ? 2 : 0), height: selectedSize.height };
     const { width, height } = this.getSize();
     // A new encoder makes a smaller keyframe than a running one, and no oversized frame after it.
@@ -150,20 +156,29 @@ export class FrameEncoder {
     const payload = new Uint8Array(chunk.byteLength + trailer.length);
     payload.set(trailer, chunk.byteLength);
     chunk.copyTo(payload);
-    if (entry) this.enterEngine().frameEncoded({ ...entry.plan, keyframe, codec: this.codec }, payload);
-    else this.closeEncoder();
+    if (!entry) return this.closeEncoder();
+    const plan = { ...entry.plan, keyframe, codec: this.codec };
+    this.handleOutput?.(plan, payload.length);
+    this.enterEngine().frameEncoded(plan, payload);
   }
 
   /** Every browser encodes VP8 in software. */
   private handleFailure(error: Error): void {
     console.warn(`galewright: the ${this.codec} encoder failed; continuing with a new vp8 encoder:`, error);
     if (this.codec === "vp8" && error instanceof DOMException) this.convertsEveryFrame = true;
-    this.codec = "vp8";
+    this.codec = this.preferredCodec = "vp8";
     this.rate.mode = selectRateMode(this.codec);
     this.closeEncoder();
   }
 
-  private closeEncoder(): void {
+  private setCodec(codec: VideoCodec): void {
+    if (codec === this.codec) return;
+    this.codec = codec;
+    this.rate.mode = selectRateMode(codec);
+    this.closeEncoder();
+  }
+
+  closeEncoder(): void {
     if (this.encoder?.state === "configured") this.encoder.close();
     this.encoder = undefined;
     this.pending = [];

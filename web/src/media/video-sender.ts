@@ -1,10 +1,12 @@
-import type { VideoInputs } from "../engine-api/video.js";
+import type { FramePlan, VideoInputs } from "../engine-api/video.js";
 import type { EngineConfig } from "../engine-module.js";
 import { consumeStream, ignoreClosure } from "../streams.js";
 import { CaptureClock } from "./capture-clock.js";
 import { EncoderLoad } from "./encoder-load.js";
+import { EncoderOvershoot } from "./encoder-overshoot.js";
 import { FrameHasher } from "./fingerprint.js";
 import { ResolutionSelector, type FrameSize } from "./resolution.js";
+import { ThumbnailEncoder } from "./thumbnail-encoder.js";
 import { FrameEncoder } from "./video-encoder.js";
 
 const DEFAULT_FRAME_RATE = 15;
@@ -16,11 +18,6 @@ const INTERVAL_GAIN = 0.1;
 const OVERSAMPLING_FACTOR = 2;
 /** A picture that has not changed is passed on again after this many frame intervals. */
 const REPEAT_INTERVAL_COUNT = 1.75;
-/**
- * No browser exposes how long a picture takes from the sensor to the track, so it can be this much older than its
- * capture time says. A picture that may have been taken during a pause is treated as if it was.
- */
-const MAX_CAMERA_LATENCY_MS = 250;
 /** A source whose frames are this old has a long queue or a slow clock, which the SDK cannot tell apart. */
 const SUSPECT_FRAME_AGE_MS = 5000;
 
@@ -28,8 +25,10 @@ const SUSPECT_FRAME_AGE_MS = 5000;
 export class VideoSender {
   private readonly hasher = new FrameHasher();
   private readonly load = new EncoderLoad();
+  private readonly overshoot = new EncoderOvershoot();
   private readonly resolution: ResolutionSelector;
   private readonly encoder: FrameEncoder;
+  private readonly thumbnailEncoder: ThumbnailEncoder;
   private readonly nominalIntervalMs: number;
   private frameIntervalMs: number;
   private capturedAt: number = 0;
@@ -38,16 +37,24 @@ export class VideoSender {
   private stopSource: (() => void) | undefined;
   private isStillContent: boolean;
   private isTrackMuted: boolean = false;
-  /** Is Infinity during a pause. */
-  private resumedAt: number = -Infinity;
+  private isClosed: boolean = false;
 
   constructor(
     private readonly enterEngine: () => VideoInputs,
     options: EngineConfig["video"],
     private readonly sampleCamera: () => Promise<VideoFrame | null>,
+    private readonly trackId: number,
   ) {
-    this.resolution = new ResolutionSelector(options.preferSharpness, this.load);
-    this.encoder = new FrameEncoder(enterEngine, options.codec);
+    this.resolution = new ResolutionSelector(options.preferSharpness, this.load, this.overshoot);
+    this.encoder = new FrameEncoder(
+      enterEngine,
+      options.codec,
+      ({ keyframe, bitrate }: FramePlan, size: number): void => {
+        if (!keyframe)
+          this.overshoot.handleDeltaFrame(performance.now(), (bitrate * this.frameIntervalMs) / 8000, size);
+      },
+    );
+    this.thumbnailEncoder = new ThumbnailEncoder(enterEngine);
     this.isStillContent = options.stillContent;
     this.frameIntervalMs = this.nominalIntervalMs = 1000 / (options.frameRate || DEFAULT_FRAME_RATE);
   }
@@ -58,19 +65,23 @@ export class VideoSender {
 
   setStillContent(isStill: boolean): void {
     this.isStillContent = isStill;
-    this.enterEngine().setStillContent(isStill);
+    this.enterEngine().setStillContent(isStill, this.trackId);
   }
 
   setTrackMuted(isMuted: boolean): void {
     this.isTrackMuted = isMuted;
   }
 
-  setPaused(isPaused: boolean): void {
-    this.resumedAt = isPaused ? Infinity : Math.min(this.resumedAt, performance.now());
-  }
-
   stopCapture(): void {
     this.stopSource?.();
+  }
+
+  /** Frames that are being hashed or sampled must not reach a later track with the same ID. */
+  close(): void {
+    this.isClosed = true;
+    this.stopCapture();
+    this.encoder.closeEncoder();
+    this.thumbnailEncoder.close();
   }
 
   /** Returns how many frames have been read from track processors. */
@@ -144,19 +155,24 @@ export class VideoSender {
   }
 
   private sendFrame(frame: VideoFrame, capturedAt: number, fingerprint: number): void {
+    if (this.isClosed) return;
     const intervalMs = Math.min(Math.max(capturedAt - this.capturedAt, 1), 2 * this.frameIntervalMs);
     this.frameIntervalMs += INTERVAL_GAIN * (intervalMs - this.frameIntervalMs);
     this.capturedAt = capturedAt;
     this.fingerprint = fingerprint;
-    const hiddenAgeMs = capturedAt - MAX_CAMERA_LATENCY_MS < this.resumedAt ? MAX_CAMERA_LATENCY_MS : 0;
-    const plan = this.enterEngine().frameCaptured(performance.now() - capturedAt + hiddenAgeMs, fingerprint);
+    const plan = this.enterEngine().frameCaptured(performance.now() - capturedAt, fingerprint, this.trackId);
+    const thumbnailPlan = this.enterEngine().planThumbnail(this.trackId);
+    if (thumbnailPlan) this.thumbnailEncoder.encodeFrame(frame, thumbnailPlan);
     const { width, height } = this.getSize();
     if (plan) this.load.framePlanned(performance.now(), this.encoder.isBehind(), width * height);
+    else this.overshoot.handleSkippedFrame();
     if (plan && !this.encoder.isBusy()) {
       const camera = { width: frame.displayWidth, height: frame.displayHeight };
       const frameRate = Math.max(Math.round(1000 / this.frameIntervalMs), 1);
       const isRestart = !plan.keyframe && this.encoder.needsRestart(plan.bitrate / frameRate);
       const size = this.resolution.selectSize(performance.now(), camera, plan.bitrate, plan.keyframe, isRestart);
+      // A processor that has once fallen behind gets a larger picture from VP8.
+      plan.allowsAv1 &&= this.load.maxPixelCount === Infinity;
       this.encoder.encodeFrame(frame, plan, size, frameRate);
     }
   }

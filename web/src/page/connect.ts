@@ -1,7 +1,8 @@
 import { findMissingInterface } from "../doctor/check-browser.js";
 import { checkTakeover } from "../doctor/token.js";
 import { retryLoad } from "../loading.js";
-import { prepareDatabase } from "../storage/instance.js";
+import { completeVideoOptions } from "../media/page-tracks.js";
+import { prepareDatabase } from "../storage/state-store.js";
 import { formatKey } from "../storage/layout.js";
 import type { ConnectOptions, Role } from "../types.js";
 import { compileEngine } from "./engine-download.js";
@@ -16,13 +17,12 @@ export async function connect(options: ConnectOptions): Promise<Session> {
   const limitation = findMissingInterface("call");
   if (limitation) throw new Error(`galewright: ${limitation}`);
   validateOptions(options);
+  const video = completeVideoOptions(options.video);
   void compileEngine(options.onLoadProgress);
   void prepareDatabase();
   const token = await options.getToken();
   const { sessionId, role } = parseToken(token);
   const disabled = Boolean(options.video?.disabled || findMissingInterface(role === "field" ? "camera" : "picture"));
-  const { frameRate = 0, minBitrate = 0, maxBitrate = 0 } = options.video ?? {};
-  const { codec = "vp8", stillContent = false, preferSharpness = false } = options.video ?? {};
   const storageKey = formatKey({ sessionId, role });
   await checkTakeover(storageKey, options.urls, token);
   return retryLoad(async (loadTimeoutMs: number): Promise<Session> => {
@@ -33,7 +33,7 @@ export async function connect(options: ConnectOptions): Promise<Session> {
         token,
         urls: [...options.urls],
         maxAudioDelay: options.maxAudioDelay ?? 0,
-        video: { disabled, frameRate, minBitrate, maxBitrate, codec, stillContent, preferSharpness },
+        video: { ...video, disabled },
       },
       loadTimeoutMs,
     );
@@ -41,14 +41,11 @@ export async function connect(options: ConnectOptions): Promise<Session> {
   });
 }
 
-function validateOptions({ urls, video }: ConnectOptions): void {
+function validateOptions({ urls }: ConnectOptions): void {
   for (const url of urls) {
     if (!/^(ws|http)s?:\/\//.test(url) || !URL.canParse(url)) {
       throw new TypeError(`galewright: signaling URL "${url}", expected wss://host:port`);
     }
-  }
-  if (video?.codec && !["vp8", "h264"].includes(video.codec)) {
-    throw new TypeError(`galewright: video codec "${video.codec}", expected "vp8" or "h264"`);
   }
 }
 

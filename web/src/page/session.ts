@@ -1,12 +1,16 @@
 import type { SendFileOptions } from "../storage/types.js";
 import type {
+  LocalTrack,
   MessageOptions,
+  Participant,
   PublishOptions,
   Role,
   SessionEvents,
   Settings,
   Statistics,
   Status,
+  Track,
+  TrackOptions,
   UplinkCost,
 } from "../types.js";
 
@@ -24,6 +28,10 @@ export interface Session {
   readonly remoteStream: MediaStream;
   readonly status: Status;
   readonly settings: Settings;
+  /** The people of a group call. It is empty in a call between two devices. */
+  readonly participants: Participant[];
+  /** The technician's camera, then the other remote tracks, then the local ones. It is empty until there is a second track. */
+  readonly tracks: Track[];
   /** Resolves when this instance has stopped and released its resources. */
   readonly closed: Promise<void>;
 
@@ -31,7 +39,7 @@ export interface Session {
   on<Name extends keyof SessionEvents>(name: Name, listener: (value: SessionEvents[Name]) => void): () => void;
   /**
    * Sends the first audio track and the first video track; either may be absent. Call it again to change devices.
-   * At the expert, which sends no video, a video track causes a TypeError.
+   * At the expert, which sends video only with `publishTrack`, a video track causes a TypeError.
    */
   publishStream(stream: MediaStream, options?: PublishOptions): void;
   /** Replaces `VideoOptions.stillContent`, for example when the user starts to share a screen. */
@@ -42,14 +50,29 @@ export interface Session {
    */
   attachPlayer(element: HTMLMediaElement): () => void;
   /**
+   * Offers another camera or a screen to the other peer, in either role, until `source` ends or is unpublished. All tracks
+   * share the uplink's video rate, and stop when either user pauses. It rejects a fifth track and a label that is in use.
+   */
+  publishTrack(source: MediaStreamTrack, options: TrackOptions): Promise<LocalTrack>;
+  /**
+   * Like `attachPlayer`, for the picture of one remote track, without sound. The result detaches it.
+   * A track other than the camera is received only while an element is attached.
+   */
+  attachTrack(trackId: number, element: HTMLVideoElement): () => void;
+  /**
+   * Chooses the remote track that gets most of the rate. The status is never "healthy" unless that track is.
+   * While it is not published or not attached, the camera is the main one. Show the track that has `isMain`.
+   */
+  setMainTrack(trackId: number): Promise<void>;
+  /**
    * Returns a stream for a `MediaRecorder`, with both voices and the picture in step, by default at 1280×720. It omits
    * what a mute or a pause withholds, and ends with the session or when both of its tracks are stopped.
    */
   createRecordingStream(size?: { width: number; height: number }): MediaStream;
   /** Selects the output of the players by its ID in `enumerateDevices`, or the default by "". */
   setSpeaker(deviceId: string): Promise<void>;
-  /** Returns the milliseconds since the picture on the screen was decoded, or null before the first one. */
-  getPictureAge(): number | null;
+  /** Returns the milliseconds since the picture of a track, by default the main one, was decoded, or null before the first one. */
+  getPictureAge(trackId?: number): number | null;
   getStatistics(): Promise<Statistics>;
 
   /**

@@ -1,7 +1,6 @@
 import { expose, proxy, transfer, wrap, type Remote } from "comlink";
 import type { EngineConfig, PageApi, Setting } from "../engine-module.js";
 import { retryLoad, sleep, waitForWorker } from "../loading.js";
-import { createStorageWorker } from "../storage/crash-recovery.js";
 import {
   announceStart,
   isFallbackCurrent,
@@ -13,17 +12,22 @@ import { SessionFiles } from "../storage/session-files.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type {
   ConnectOptions,
+  LocalTrack,
   MessageOptions,
+  Participant,
   PublishOptions,
   Role,
   SessionEvents,
   Settings,
   Statistics,
   Status,
+  Track,
+  TrackOptions,
   UplinkCost,
 } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
 import { AudioGraph } from "../media/audio-graph.js";
+import { validateTrackId } from "../media/page-tracks.js";
 import { PageVideo } from "../media/page-video.js";
 import { createLaneSource, type LaneSource } from "../paths/lane-source.js";
 import { PathSet } from "../paths/path-set.js";
@@ -32,6 +36,10 @@ import { compileEngine } from "./engine-download.js";
 import { buildLocalStatus, SessionState, type Listener } from "./session-state.js";
 import type { Session } from "./session.js";
 import { WorkerWatchdog } from "./worker-watchdog.js";
+
+function createStorageWorker(): Worker {
+  return new Worker(new URL("./storage-worker.js", import.meta.url), { type: "module" });
+}
 
 /** Implements Session with one worker for the engine and one for storage. */
 export class WorkerSession implements Session {
@@ -45,7 +53,9 @@ export class WorkerSession implements Session {
   private readonly audio = new AudioGraph();
   private readonly paths: PathSet;
   readonly remoteStream = new MediaStream([this.audio.getRemoteTrack()]);
-  private readonly video = new PageVideo(this.driver.video, this.remoteStream);
+  private readonly video = new PageVideo(this.driver.video, this.remoteStream, (): Status =>
+    this.state.getCameraStatus(),
+  );
   private readonly closure: PromiseWithResolvers<void> = Promise.withResolvers();
   /** Rejects the calls that a terminated worker will never answer. */
   private readonly pendingCalls = new Set<(error: Error) => void>();
@@ -123,6 +133,14 @@ export class WorkerSession implements Session {
     return this.state.status;
   }
 
+  get participants(): Participant[] {
+    return this.state.participants;
+  }
+
+  get tracks(): Track[] {
+    return this.state.tracks;
+  }
+
   get settings(): Settings {
     return this.state.settings;
   }
@@ -149,6 +167,20 @@ export class WorkerSession implements Session {
 
   attachPlayer(element: HTMLMediaElement): () => void {
     return this.video.players.attachPlayer(element);
+  }
+
+  publishTrack(source: MediaStreamTrack, options: TrackOptions): Promise<LocalTrack> {
+    if (this.closeError) return Promise.reject(this.closeError);
+    return this.awaitCall(this.video.tracks.publishTrack(source, options));
+  }
+
+  attachTrack(trackId: number, element: HTMLVideoElement): () => void {
+    return this.video.attachTrack(trackId, element);
+  }
+
+  async setMainTrack(trackId: number): Promise<void> {
+    validateTrackId(trackId);
+    return this.awaitCall(this.driver.video.setMainTrack(trackId));
   }
 
   createRecordingStream(size?: { width: number; height: number }): MediaStream {
@@ -179,8 +211,8 @@ export class WorkerSession implements Session {
     return this.awaitCall(this.driver.setMeteredFilesAllowed(allowed));
   }
 
-  getPictureAge(): number | null {
-    return this.video.players.getPictureAge();
+  getPictureAge(trackId: number = this.state.getMainTrackId()): number | null {
+    return this.video.findPlayback(trackId)?.players.getPictureAge() ?? null;
   }
 
   async getStatistics(): Promise<Statistics> {
@@ -306,6 +338,7 @@ export class WorkerSession implements Session {
       deliverMessage: state.deliverMessage.bind(state),
       statusChanged: this.watchdog.statusChanged.bind(this.watchdog),
       settingsChanged: state.setSettings.bind(state),
+      tracksChanged: state.setTracks.bind(state),
       attemptChanged: state.setAttempt.bind(state),
       transferProgressed: state.setTransfer.bind(state),
       fetchToken: (): void => void this.fetchToken(),

@@ -43,30 +43,46 @@ function allocatesOnly(role: Role, kind: ConnectionKind): boolean {
   return role === "expert" || kind === "stream" || kind === "alternate" || isRelayEnforced();
 }
 
-function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, isStandby: boolean): string[] {
+/** The choices that an end makes for one peer connection. */
+export interface ServerUse {
+  /** Whether a stream connection stands by for UDP. Each TURN URL costs an allocation, so it then uses TLS alone. */
+  isStandby: boolean;
+  /** Whether the field peer's primary connection adds an allocation over UDP to its own addresses. */
+  addsAllocation: boolean;
+}
+
+function selectUrls(role: Role, path: PathConfig, kind: ConnectionKind, use: ServerUse): string[] {
   const streamUrls = path.serverUrls.filter(isStreamUrl);
   const udpUrls = path.serverUrls.filter((url: string): boolean => !isStreamUrl(url));
   const tlsUrls = streamUrls.filter((url: string): boolean => getUrlProtocol(url) === "tls");
   if (path.kind === "direct") return path.serverUrls;
-  if (kind === "stream") return isStandby && tlsUrls.length > 0 ? tlsUrls : streamUrls;
+  if (kind === "stream") return use.isStandby && tlsUrls.length > 0 ? tlsUrls : streamUrls;
   const fallbackUrls = path.isRemoteBrowser ? [] : streamUrls;
   if (allocatesOnly(role, kind)) return [...udpUrls, ...fallbackUrls];
   // The field peer sends to the expert's allocation from its own address, unless its network blocks UDP. It asks
   // the relay for that address, because Firefox pairs a relayed candidate with no private one.
-  return [...udpUrls.map(convertToStunUrl), ...fallbackUrls];
+  const allocationUrls = kind === "primary" && use.addsAllocation ? udpUrls : [];
+  return [...udpUrls.map(convertToStunUrl), ...allocationUrls, ...fallbackUrls];
 }
 
-/** Each TURN URL costs an allocation, so a stream connection that `isStandby` for UDP uses TLS alone. */
 export function buildConfiguration(
   role: Role,
   path: PathConfig,
   kind: ConnectionKind,
-  isStandby: boolean,
+  use: ServerUse,
 ): RTCConfiguration {
-  const urls = selectUrls(role, path, kind, isStandby);
+  const urls = selectUrls(role, path, kind, use);
   return {
     bundlePolicy: "max-bundle",
     iceTransportPolicy: path.kind === "relay" && allocatesOnly(role, kind) ? "relay" : "all",
     iceServers: urls.length > 0 ? [{ urls, username: path.username, credential: path.password }] : [],
   };
+}
+
+export function omitStunServers(configuration: RTCConfiguration): RTCConfiguration {
+  const iceServers = configuration.iceServers?.flatMap((server: RTCIceServer): RTCIceServer[] => {
+    const urls = [server.urls].flat().filter((url: string): boolean => url.startsWith("turn"));
+    return urls.length > 0 ? [{ ...server, urls }] : [];
+  });
+  return { ...configuration, iceServers };
 }

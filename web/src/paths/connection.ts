@@ -2,10 +2,12 @@ import { transfer, type Remote } from "comlink";
 import type { TransformOptions } from "../carrier/link-set.js";
 import type { Role } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
+import type { SetupTimes } from "./allocation-fallback.js";
 import { buildUnreachableCandidate, describeFailure, describeRoute } from "./candidates.js";
+import { omitStunServers } from "./configuration.js";
 import { buildRemoteSdp, parseLocalSdp, type Description } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
-import { OUTAGE_POLICY, RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
+import { IMMEDIATE_POLICY, OUTAGE_POLICY, RestartSchedule, ROUTE_POLICIES, type RestartPolicy } from "./restart.js";
 import { getUnboundConnectionClass } from "./unbound-sockets.js";
 
 /** What all peer connections of a session share. */
@@ -57,6 +59,7 @@ export class Connection {
   /** Names the worker's end of this connection. */
   readonly linkId: number = nextLinkId++;
   readonly createdAt: number = performance.now();
+  readonly setup: SetupTimes = {};
   local: Omit<Description, "replacementCount" | "connectionCount" | "suspendsSpares"> | undefined;
   hasConnected: boolean = false;
   isConnected: boolean = false;
@@ -72,10 +75,8 @@ export class Connection {
   private readonly restarts = new RestartSchedule();
   private mappingRefreshedAt: number = 0;
   private mappingRefreshCount: number = 0;
-  private iceConnectedAt: number | undefined;
   private socketCount: number = 0;
   private gatheredAt: number = 0;
-  private negotiatedAt: number | undefined;
   /** Orders the asynchronous calls on the connection. */
   private newestCall: Promise<void> = Promise.resolve();
 
@@ -102,7 +103,7 @@ export class Connection {
     connection.onicecandidateerror = (event: RTCPeerConnectionIceErrorEvent): void =>
       void context.driver.routeFailed(options.pathId, describeFailure(event));
     connection.oniceconnectionstatechange = (): void => {
-      if (connection.iceConnectionState === "connected") this.iceConnectedAt ??= performance.now();
+      if (connection.iceConnectionState === "connected") this.setup.iceConnectedAt ??= performance.now();
     };
     connection.onconnectionstatechange = (): void => {
       // Firefox keeps sending while it is disconnected.
@@ -118,6 +119,13 @@ export class Connection {
 
   setRemoteDescription(description: Description): void {
     this.enqueueCall((): Promise<void> => this.applyDescription(description));
+  }
+
+  /** Gathers again with the servers of `configuration`, which also applies to later restarts. */
+  replaceServers(configuration: RTCConfiguration): void {
+    this.options.configuration = configuration;
+    this.enqueueCall((): void => this.connection.setConfiguration(configuration));
+    this.checkRoute(0, IMMEDIATE_POLICY);
   }
 
   /** Whether a restart reaches the other peer from the default route's current address, without signaling. */
@@ -183,8 +191,8 @@ export class Connection {
   checkSetup(): void {
     const { connectionState, iceGatheringState } = this.connection;
     const hasStopped = connectionState === "failed" || (connectionState === "new" && iceGatheringState === "complete");
-    if (!this.hasConnected && this.negotiatedAt !== undefined && hasStopped) {
-      this.checkRoute(performance.now() - this.negotiatedAt, ROUTE_POLICIES.field);
+    if (!this.hasConnected && this.setup.negotiatedAt !== undefined && hasStopped) {
+      this.checkRoute(performance.now() - this.setup.negotiatedAt, ROUTE_POLICIES.field);
     }
   }
 
@@ -219,7 +227,7 @@ export class Connection {
     const previous = this.remote;
     if (previous && remote.generation < previous.generation) return;
     this.remote = remote;
-    this.negotiatedAt ??= performance.now();
+    this.setup.negotiatedAt ??= performance.now();
     const hasOffered = this.connection.signalingState === "have-local-offer";
     if (remote.ufrag === previous?.ufrag) {
       await this.addRemoteCandidates(remote);
@@ -255,7 +263,8 @@ export class Connection {
     if (!this.options.isPathLost()) return;
     const isFinal = this.remote?.connectionCount === 0 && !this.local?.acceptsUnilateralRestart;
     // Firefox also fails the DTLS transport of a connection that has found no candidate pair.
-    const hasHandshakeFailed = this.iceConnectedAt !== undefined && this.connection.sctp?.transport.state === "failed";
+    const hasHandshakeFailed =
+      this.setup.iceConnectedAt !== undefined && this.connection.sctp?.transport.state === "failed";
     if (hasHandshakeFailed) throw new Error("the DTLS handshake failed");
     if (this.hasFailed() && isFinal) throw new Error("ICE failed");
   }
@@ -279,7 +288,7 @@ export class Connection {
     await connection.setLocalDescription(await connection.createOffer({ iceRestart: true }));
     await connection.setLocalDescription({ type: "rollback" });
     // Chromium would prune a server-reflexive candidate in favour of an older peer-reflexive one.
-    if (isField) connection.setConfiguration(isPeerReflexive ? { ...configuration, iceServers: [] } : configuration);
+    if (isField) connection.setConfiguration(isPeerReflexive ? omitStunServers(configuration) : configuration);
     if (local) this.local = { ...local, generation: local.generation + 1, candidates: [] };
     // The end that offers becomes the controlling agent, and a role conflict would cost a round trip.
     if (!isField) await this.createOffer(false);
@@ -337,7 +346,8 @@ export class Connection {
     const isCurrent = !usernameFragment || usernameFragment === this.local?.ufrag;
     if (!isCurrent || !/^\S+ 1 udp /i.test(candidate)) return;
     this.local?.candidates.push(candidate);
-    if (!candidate.includes(" typ srflx")) this.socketCount++;
+    if (candidate.includes(" typ srflx")) this.setup.reflexiveAt ??= performance.now();
+    else this.socketCount++;
     this.gatheredAt = performance.now();
     this.options.publishDescription();
   }
@@ -346,6 +356,7 @@ export class Connection {
     for (const candidate of candidates) {
       if (this.ignoresCandidates || this.addedCandidates.has(candidate)) continue;
       this.addedCandidates.add(candidate);
+      this.setup.remoteCandidateAt ??= performance.now();
       await this.addCandidate(candidate);
     }
   }
@@ -364,7 +375,7 @@ export class Connection {
       const isFirst = !this.hasConnected;
       this.hasConnected = true;
       // Firefox has measured no round trip yet. The DTLS handshake has taken about one.
-      if (isFirst && this.iceConnectedAt) route.roundTrip ||= performance.now() - this.iceConnectedAt;
+      if (isFirst && this.setup.iceConnectedAt) route.roundTrip ||= performance.now() - this.setup.iceConnectedAt;
       void this.context.driver.links.setRoute(this.linkId, route);
       if (isFirst) this.options.publishDescription();
     });

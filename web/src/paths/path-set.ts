@@ -1,4 +1,5 @@
 import type { PathCommands, PathConfig } from "../engine-api/paths.js";
+import { AllocationFallback } from "./allocation-fallback.js";
 import { Bridge } from "./bridge.js";
 import { listHostAddresses } from "./candidates.js";
 import { reportPathFailure, type Connection, type ConnectionContext } from "./connection.js";
@@ -13,6 +14,7 @@ export class PathSet implements PathCommands {
   readonly uplinks = new UplinkMonitor();
   private readonly paths = new Map<number, Path>();
   private readonly bridges = new Set<Bridge>();
+  private readonly allocationFallback = new AllocationFallback();
   private readonly timer: ReturnType<typeof setInterval>;
 
   constructor(private readonly context: ConnectionContext) {
@@ -22,7 +24,7 @@ export class PathSet implements PathCommands {
   openPath(config: PathConfig): void {
     this.uplinks.setServers(config.serverUrls);
     try {
-      this.paths.set(config.id, new Path(this.context, config));
+      this.paths.set(config.id, new Path(this.context, config, this.allocationFallback));
     } catch (error: unknown) {
       reportPathFailure(this.context, config.id, error);
     }

@@ -1,5 +1,6 @@
 import type { PathConfig } from "../engine-api/paths.js";
 import { ignoreClosure } from "../streams.js";
+import { AllocationFallback } from "./allocation-fallback.js";
 import {
   countInterfaces,
   isFromServer,
@@ -36,11 +37,14 @@ export class Path {
   /** Whether the field peer leaves the expert's next stream connection unanswered, in which state it sends nothing. */
   private isStreamPostponed: boolean = false;
   private publishedPayload: string = "";
+  private addsAllocation: boolean;
 
   constructor(
     private readonly context: ConnectionContext,
     private readonly config: PathConfig,
+    private readonly fallback: AllocationFallback = new AllocationFallback(),
   ) {
+    this.addsAllocation = fallback.isRecent(performance.now());
     // The field peer's connection then has its certificate when the offer arrives.
     this.openConnections(1);
   }
@@ -71,6 +75,7 @@ export class Path {
     if (this.connections.some((connection: Connection): boolean => connection.needsRenewal()))
       return reportPathFailure(this.context, this.config.id, "its ICE restarts have reached the socket limit");
     if (this.context.role === "field") {
+      this.allocateIfUnanswered();
       for (const connection of this.connections) connection.checkSetup();
       this.postponeStreamIfNarrow().catch(ignoreClosure);
       return;
@@ -87,6 +92,17 @@ export class Path {
   close(): void {
     this.isClosed = true;
     for (const connection of this.connections) connection.close();
+  }
+
+  private allocateIfUnanswered(): void {
+    const { context, config } = this;
+    const [primary] = this.connections;
+    if (config.kind === "direct" || this.addsAllocation || !primary) return;
+    this.addsAllocation = this.fallback.takeIfDue(performance.now(), primary.setup);
+    if (this.addsAllocation)
+      primary.replaceServers(
+        buildConfiguration(context.role, config, "primary", { isStandby: false, addsAllocation: true }),
+      );
   }
 
   /** Keeps the setup of a stream connection off a narrow link for as long as UDP works. */
@@ -151,7 +167,7 @@ export class Path {
     this.replacementCounts[index] = replacementCount;
     this.connections[index] = new Connection(context, {
       pathId: config.id,
-      configuration: buildConfiguration(context.role, config, kind, isStandby),
+      configuration: buildConfiguration(context.role, config, kind, { isStandby, addsAllocation: this.addsAllocation }),
       isStandby,
       isPeerReflexive: config.kind === "relay" && (kind === "primary" || kind === "roaming"),
       isUnbound: context.role === "field" && kind === "roaming" && !context.isStandardsOnly,

@@ -26,6 +26,8 @@ export const ROUTE_POLICIES: Record<Role, RestartPolicy> = {
   expert: { delayMs: 12_000, minIntervalMs: 30_000, maxIntervalMs: 120_000 },
 };
 
+export const IMMEDIATE_POLICY: RestartPolicy = { delayMs: 0, minIntervalMs: 0, maxIntervalMs: 0 };
+
 /** A browser learns of a new address late. A restart before that gathers nothing, and is repeated this soon. */
 const MIN_REGATHER_INTERVAL_MS = 100;
 const BACKOFF_RATIO = 1 / 8;

@@ -1,6 +1,6 @@
 // A private window or a privacy setting can deny each kind of storage. A call needs none of them; files need all.
 
-import { hasName, ignoreQuotaError } from "./errors.js";
+import { hasName } from "./errors.js";
 
 /** internal/peer/browser/wasm recognizes this error by its name, and fails the transfer at once. */
 export class StorageDeniedError extends Error {
@@ -12,8 +12,10 @@ export class StorageDeniedError extends Error {
   }
 }
 
-/** The call page recognizes this error by its message, and tries again. */
+/** internal/peer/browser/wasm recognizes this error by its name, and the call page by its message. Both try again. */
 export class StorageUnreadableError extends Error {
+  override readonly name: string = "StorageUnreadableError";
+
   constructor(cause: unknown) {
     super(`galewright: browser storage is unreadable, as on a full disk (${String(cause)})`, { cause });
   }
@@ -23,13 +25,8 @@ export function isChromium(): boolean {
   return navigator.userAgent.includes("Chrome/");
 }
 
-/** A Chromium that has started on a full disk, and cannot open its index of OPFS, gives InvalidStateError. */
-export function throwFileSystemError(cause: unknown): never {
-  throw isChromium() && hasName(cause, "InvalidStateError") ? new StorageUnreadableError(cause) : cause;
-}
-
-export function openRootDirectory(): Promise<FileSystemDirectoryHandle> {
-  return navigator.storage.getDirectory().catch(throwFileSystemError);
+export function throwUnreadableError(cause: unknown): never {
+  throw cause instanceof StorageUnreadableError ? cause : new StorageUnreadableError(cause);
 }
 
 export function ignoreUnreadableStorage(error: unknown): undefined {
@@ -61,8 +58,11 @@ export function findLockDenial(): Promise<StorageDeniedError | undefined> {
 
 /** Returns why this browser cannot store files, if it cannot. */
 export async function findFileDenial(): Promise<StorageDeniedError | undefined> {
+  // A private window of Firefox shows itself only here. Any other failure, as on a full disk, is temporary.
   const accessFileSystem = (): Promise<unknown> =>
-    openRootDirectory().catch(ignoreUnreadableStorage).catch(ignoreQuotaError);
+    navigator.storage.getDirectory().catch((cause: unknown): void => {
+      if (hasName(cause, "SecurityError")) throw cause;
+    });
   return (await findDenial("the origin private file system", accessFileSystem)) ?? findLockDenial();
 }
 

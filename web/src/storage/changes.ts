@@ -1,3 +1,4 @@
+import { releaseDeletedBlobs } from "./blob-release.js";
 import { isQuotaError } from "./errors.js";
 import { STORAGE_NAME } from "./layout.js";
 import type { StorageChange } from "./types.js";
@@ -17,6 +18,10 @@ export function broadcastChange(change: StorageChange): void {
 
 /** Rethrows the error of a write, after telling every tab if storage is full. */
 export function reportFullStorage(error: unknown): never {
-  if (isQuotaError(error)) broadcastChange("full");
+  if (isQuotaError(error)) {
+    broadcastChange("full");
+    // A deleted file may have been in use until now.
+    releaseDeletedBlobs();
+  }
   throw error;
 }

@@ -33,9 +33,9 @@ export function logFailure(action: string): (error: unknown) => undefined {
 }
 
 /** Returns a function whose calls share one run of `operation`, unless that run has failed. */
-export function cacheUntilFailure(operation: () => Promise<void>): () => Promise<void> {
-  let result: Promise<void> | undefined;
-  return (): Promise<void> =>
+export function cacheUntilFailure<Result>(operation: () => Promise<Result>): () => Promise<Result> {
+  let result: Promise<Result> | undefined;
+  return (): Promise<Result> =>
     (result ??= operation().catch((error: unknown): never => {
       result = undefined;
       throw error;

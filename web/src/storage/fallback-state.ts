@@ -2,9 +2,9 @@
 // or while the browser denies IndexedDB. It runs on the page's thread.
 
 import { runUnderLock } from "./availability.js";
-import type { VersionedState } from "./instance.js";
-import { getKeyValueStore, trySetItem } from "./key-value.js";
+import { getKeyValueStore, isReloadedSubstitute, trySetItem } from "./key-value.js";
 import { getLockName, isLockHeld, STORAGE_NAME } from "./layout.js";
+import type { VersionedState } from "./state-store.js";
 
 /** Browsers round their clocks. No browser stores a closure and restarts within this time. */
 const CLOCK_TOLERANCE_MS = 100;
@@ -13,8 +13,10 @@ function formatItemKey(key: string): string {
   return `${STORAGE_NAME}/${key}/state`;
 }
 
-export function saveFallbackState(key: string, { state, stateVersion }: VersionedState): void {
-  getKeyValueStore().setItem(formatItemKey(key), JSON.stringify({ state: [...state], stateVersion }));
+/** Removes the item if `saved` is undefined. */
+export function saveFallbackState(key: string, saved: VersionedState | undefined): void {
+  if (saved) getKeyValueStore().setItem(formatItemKey(key), JSON.stringify({ ...saved, state: [...saved.state] }));
+  else removeFallbackState(key);
 }
 
 export function loadFallbackState(key: string): VersionedState | undefined {
@@ -55,5 +57,5 @@ export function announceStart(key: string, closed: Promise<void>): void {
 
 /** Tells whether a later loadFallbackState returns the newest choices. A tab that is still starting proves nothing. */
 export async function isFallbackCurrent(key: string): Promise<boolean> {
-  return hasClosedSincePageLoad(key) || isLockHeld(getStartedLockName(key));
+  return hasClosedSincePageLoad(key) || isReloadedSubstitute() || isLockHeld(getStartedLockName(key));
 }

@@ -5,10 +5,16 @@ export type KeyValueStore = Pick<Storage, "getItem" | "setItem" | "removeItem" |
 /** Keeps its items in the state of the tab's history entry, which outlasts a reload and which no setting denies. */
 class HistoryStore implements KeyValueStore {
   private readonly items: Map<string, string>;
+  private readonly writtenKeys = new Set<string>();
 
   /** `stateKey` is the only property of the application's history state that this store changes. */
   constructor(private readonly stateKey: string) {
     this.items = this.loadItems();
+    // A router may move to an entry that lacks the items, or has older ones. Some browsers report only a traversal.
+    addEventListener("popstate", (): void => this.saveChanges());
+    (globalThis as { navigation?: EventTarget }).navigation?.addEventListener("currententrychange", (): void =>
+      this.saveChanges(),
+    );
   }
 
   get length(): number {
@@ -25,11 +31,13 @@ class HistoryStore implements KeyValueStore {
 
   setItem(key: string, value: string): void {
     this.items.set(key, value);
-    this.saveItem(key);
+    this.writtenKeys.add(key);
+    this.saveChanges();
   }
 
   removeItem(key: string): void {
-    if (this.items.delete(key)) this.saveItem(key);
+    if (this.items.delete(key)) this.saveChanges([key]);
+    this.writtenKeys.delete(key);
   }
 
   private loadItems(): Map<string, string> {
@@ -37,11 +45,15 @@ class HistoryStore implements KeyValueStore {
   }
 
   /** Keeps the other saved items, which another bundle's copy of this class may have written. */
-  private saveItem(key: string): void {
-    const [state, saved, value] = [readHistoryState(), this.loadItems(), this.items.get(key)];
-    if (value === undefined) saved.delete(key);
-    else saved.set(key, value);
-    if (state) history.replaceState({ ...state, [this.stateKey]: [...saved] }, "");
+  private saveChanges(keys: Iterable<string> = this.writtenKeys): void {
+    const [state, saved] = [readHistoryState(), this.loadItems()];
+    const unsavedKeys = [...keys].filter((key: string): boolean => saved.get(key) !== this.items.get(key));
+    for (const key of unsavedKeys) {
+      const value = this.items.get(key);
+      if (value === undefined) saved.delete(key);
+      else saved.set(key, value);
+    }
+    if (state && unsavedKeys.length > 0) history.replaceState({ ...state, [this.stateKey]: [...saved] }, "");
   }
 }
 
@@ -67,6 +79,12 @@ export function getKeyValueStore(name: StoreName = "localStorage"): KeyValueStor
   } catch {
     return getSubstitute(name);
   }
+}
+
+/** Tells whether the items are in the history entry, and this page has reloaded the one that last wrote them. */
+export function isReloadedSubstitute(): boolean {
+  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  return getKeyValueStore() instanceof HistoryStore && navigation?.type === "reload";
 }
 
 export function listKeys(store: KeyValueStore, prefix: string): string[] {

@@ -3,20 +3,9 @@
 import { runUnderLock } from "./availability.js";
 import { broadcastChange } from "./changes.js";
 import { removeItemsByPrefix } from "./durable-items.js";
-import { ignoreMissing } from "./errors.js";
-import { deleteInstanceRecord, listOpenTimes } from "./instance.js";
-import {
-  classifyEntries,
-  formatKey,
-  getLockName,
-  getTakeoverLockName,
-  isSessionOpen,
-  openSessionDirectory,
-  removeSessionDirectory,
-  STORAGE_NAME,
-} from "./layout.js";
-import { listOverlaidEntries } from "./overlay.js";
-import { hasLoggedEntries, removeEntry, removeWithLogs } from "./redo-log.js";
+import { listEntryNames, removeEntries } from "./entry.js";
+import { deleteInstanceRecord, listOpenTimes } from "./state-store.js";
+import { classifyEntries, formatKey, getLockName, getTakeoverLockName, isSessionOpen, STORAGE_NAME } from "./layout.js";
 import type { StoredSessionId } from "./types.js";
 
 /** How long the record of an unused session without files is kept. */
@@ -26,10 +15,9 @@ export const IDLE_RETENTION_MS = 7 * 24 * 3_600_000;
 export async function deleteUnfinishedTransfers(id: StoredSessionId): Promise<void> {
   const key = formatKey(id);
   await runUnderLock(getLockName(key), (): void => undefined);
-  await runIfClosed(key, async (directory: FileSystemDirectoryHandle | undefined): Promise<void> => {
-    if (!directory) return;
-    for (const name of (await classifyEntries(directory)).unfinishedNames) await removeEntry(directory, name);
-  });
+  await runIfClosed(key, (names: Set<string>): Promise<void> =>
+    removeEntries(key, classifyEntries(names).unfinishedNames),
+  );
   broadcastChange("changed");
 }
 
@@ -42,18 +30,13 @@ export async function deleteSessionData(key: string): Promise<void> {
 
 async function removeSession(key: string): Promise<void> {
   await deleteInstanceRecord(key);
-  const directory = await ignoreMissing(openSessionDirectory(key));
-  if (directory) for (const name of await listOverlaidEntries(directory)) await removeEntry(directory, name);
-  await removeWithLogs(key, "", (): Promise<void> => removeSessionDirectory(key));
+  await removeEntries(key, [...(await listEntryNames(key))]);
 }
 
-/** Runs `use` with the directory of `key`, unless an instance runs. None can start meanwhile. */
-function runIfClosed(
-  key: string,
-  use: (directory: FileSystemDirectoryHandle | undefined) => Promise<void>,
-): Promise<void> {
+/** Runs `use` with the names of the entries of `key`, unless an instance runs. None can start meanwhile. */
+function runIfClosed(key: string, use: (names: Set<string>) => Promise<void>): Promise<void> {
   return runUnderLock(getTakeoverLockName(key), async (): Promise<void> => {
-    if (!(await isSessionOpen(key))) await use(await ignoreMissing(openSessionDirectory(key)));
+    if (!(await isSessionOpen(key))) await use(await listEntryNames(key));
   });
 }
 
@@ -65,9 +48,8 @@ export async function removeIdleSessions(retentionMs: number): Promise<void> {
   const cutoffTime = Date.now() - retentionMs;
   for (const [key, openedAt] of await listOpenTimes()) {
     if (openedAt > cutoffTime) continue;
-    await runIfClosed(key, async (directory: FileSystemDirectoryHandle | undefined): Promise<void> => {
-      if (await hasLoggedEntries(key)) return;
-      if (!directory || (await Array.fromAsync(directory.keys())).length === 0) await removeSession(key);
+    await runIfClosed(key, async (names: Set<string>): Promise<void> => {
+      if (names.size === 0) await removeSession(key);
     });
   }
 }

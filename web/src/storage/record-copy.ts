@@ -14,11 +14,14 @@ export interface VersionedState {
 
 /** What IndexedDB holds for one session and role. */
 export interface InstanceRecord extends VersionedState {
+  /** Is "" while the record is unreadable. */
   storeId: string;
   /** Identifies the newest instance, which alone may write. */
   startCount: number;
   /** When an instance last ran, in milliseconds since 1970. Version 0.1 did not store it. */
   openedAt?: number;
+  /** Whether the state counts as the newest only while its StateMarker is present. Earlier releases had none. */
+  usesMarker?: boolean;
 }
 
 const DIRECTORY_NAME = `${STORAGE_NAME}-records`;

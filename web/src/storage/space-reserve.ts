@@ -1,79 +1,87 @@
+// On a full disk IndexedDB can neither read nor delete, so no file could be downloaded or removed to make space.
+// A file in OPFS therefore holds some space, and is emptied when a write fails. It is used only in the storage worker.
+
+import { isChromium } from "./availability.js";
+import { isQuotaError } from "./errors.js";
 import { STORAGE_NAME } from "./layout.js";
-import { isLockError, isOpen, isUsageTrackingError, openSyncHandle, writeFully } from "./sync-handle.js";
+import { openSyncHandle, writeFully } from "./sync-handle.js";
 
-const RESERVE_SIZE = 768 << 10;
-/** The size to which the file must be able to grow. Chromium charges this much quota for any open file. */
-const PROBE_SIZE = 1 << 20;
-/** How long a successful probe counts, which bounds its cost in a batch of small files. */
-const PROBE_VALIDITY_MS = 50;
-/** How long a failed probe counts. Each one fills the disk for a moment. */
-const FAILURE_VALIDITY_MS = 500;
+const RESERVE_SIZE = 3 << 19;
+/** The size to which the file must be able to grow. Chromium rounds the quota of an open file up to a power of two. */
+const PROBE_SIZE = 2 << 20;
+/** How long a failed attempt to fill the reserve counts. Each one fills the disk for a moment. */
+const FAILURE_VALIDITY_MS = 900;
+/** After this time without a write the file is closed, and checked again by the next write. */
+const IDLE_TIMEOUT_MS = 3000;
 
-/**
- * Keeps the browser's own index of OPFS away from a full disk. If a write to that index fails, Chromium can crash or
- * erase OPFS, and Firefox refuses every later operation. So no entry is opened without free space, and a file holds
- * space that is released at the first failure. Of several sessions in one browser, only one has that file at a time.
- */
-export class SpaceReserve {
-  private opening: Promise<void> | undefined;
-  private handle: FileSystemSyncAccessHandle | undefined;
-  private probedAt: number = -Infinity;
-  private failure: { error: unknown; time: number } | undefined;
+let handle: FileSystemSyncAccessHandle | undefined;
+let idleTimer: ReturnType<typeof setTimeout> | undefined;
+let isFilled = false;
+let failure: { error: unknown; time: number } | undefined;
+let newestUse: Promise<unknown> = Promise.resolve();
 
-  /** Rejects unless the reserve is filled and more space is free. */
-  async requireFreeSpace(): Promise<void> {
-    this.throwRecentFailure();
-    if (!isOpen(this.handle))
-      await (this.opening ??= this.openFile().finally((): void => void (this.opening = undefined)));
-    this.throwRecentFailure();
-    if (performance.now() - this.probedAt <= PROBE_VALIDITY_MS) return;
-    if (isOpen(this.handle)) this.probeSpace(this.handle);
-    this.probedAt = performance.now();
-  }
+function runInOrder(use: () => Promise<void> | void): Promise<void> {
+  return (newestUse = newestUse.then(use, use));
+}
 
-  /** Rejects unless the reserve is filled, so that file data cannot take the released space. */
-  async requireReserve(): Promise<void> {
-    if (this.probedAt === -Infinity) await this.requireFreeSpace();
-  }
+async function openFile(create: boolean): Promise<FileSystemSyncAccessHandle> {
+  const root = await navigator.storage.getDirectory();
+  return (handle ??= await openSyncHandle(await root.getFileHandle(`${STORAGE_NAME}-reserve`, { create })));
+}
 
-  releaseSpace(): void {
-    if (isOpen(this.handle)) this.handle.truncate(0);
-    this.close();
-  }
+function closeFile(): void {
+  handle?.close();
+  handle = undefined;
+}
 
-  close(): void {
-    this.probedAt = -Infinity;
-    this.handle?.close();
-    this.handle = undefined;
-  }
+async function emptyFile(): Promise<void> {
+  isFilled = false;
+  await Promise.allSettled([openFile(false).then((opened: FileSystemSyncAccessHandle): void => opened.truncate(0))]);
+  closeFile();
+}
 
-  private throwRecentFailure(): void {
-    if (this.failure && performance.now() - this.failure.time < FAILURE_VALIDITY_MS) throw this.failure.error;
-  }
+async function fillFile(): Promise<void> {
+  const opened = await openFile(true);
+  const size = Math.min(opened.getSize(), RESERVE_SIZE);
+  writeFully(opened, new Uint8Array(PROBE_SIZE - size), size);
+  opened.truncate(RESERVE_SIZE);
+}
 
-  private probeSpace(handle: FileSystemSyncAccessHandle): void {
+/** Precedes a write of file data. After a release or a pause, it rejects unless there is space beside the reserve. */
+export function requireReserve(): Promise<void> {
+  clearTimeout(idleTimer);
+  idleTimer = setTimeout(resetReserve, IDLE_TIMEOUT_MS);
+  return runInOrder(async (): Promise<void> => {
+    if (isFilled) return;
+    if (failure && performance.now() - failure.time < FAILURE_VALIDITY_MS) throw failure.error;
     try {
-      const size = Math.min(handle.getSize(), RESERVE_SIZE);
-      writeFully(handle, new Uint8Array(PROBE_SIZE - size), size);
-      handle.truncate(RESERVE_SIZE);
+      await fillFile();
+      isFilled = true;
+      // Firefox opens no file on a full disk. In Chromium, closing one of cleared storage blocks the worker for ever.
+      if (isChromium()) closeFile();
     } catch (error: unknown) {
-      this.releaseSpace();
-      this.failure = { error, time: performance.now() };
+      // Any other failure, as while another session has the file open, must not hold up the files.
+      if (!isQuotaError(error)) {
+        closeFile();
+        return;
+      }
+      await emptyFile();
+      failure = { error, time: performance.now() };
       throw error;
     }
-  }
+  });
+}
 
-  private async openFile(): Promise<void> {
-    const root = await navigator.storage.getDirectory();
-    let file: FileSystemFileHandle | undefined;
-    try {
-      file = await root.getFileHandle(`${STORAGE_NAME}-reserve`, { create: true });
-      this.handle = await openSyncHandle(file);
-    } catch (error: unknown) {
-      if (!file || !(isLockError(error) || isUsageTrackingError(error))) {
-        // On a full disk, Firefox reports NotFoundError or UnknownError.
-        throw new DOMException(`cannot open the reserve: ${String(error)}`, "QuotaExceededError");
-      }
-    }
-  }
+/** Rethrows `error`, which is that of IndexedDB. A full disk has many names, so any failure counts. */
+export async function releaseReserve(error: unknown): Promise<never> {
+  await runInOrder(emptyFile);
+  throw error;
+}
+
+/** Makes the next write check the reserve. It must follow the clearing of the site's data. */
+export function resetReserve(): void {
+  void runInOrder((): void => {
+    closeFile();
+    isFilled = false;
+  });
 }

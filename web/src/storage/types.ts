@@ -64,6 +64,8 @@ export interface StoredSession extends StoredSessionId {
   /** Whether a tab is running the session. */
   isOpen: boolean;
   files: StoredFile[];
+  /** Verified files whose transfers have failed, because their senders may have cancelled them. */
+  withheldFiles: StoredFile[];
   /** The size of partly received files, and of the copies of files that are not yet delivered. */
   unfinishedBytes: number;
 }

@@ -3,13 +3,14 @@ import type { PathCommands } from "../engine-api/paths.js";
 import type { BridgeEvent } from "../paths/bridge.js";
 
 /** wire.BridgeScheme. */
-const BRIDGE_SCHEME = "webrtc:";
+export const BRIDGE_SCHEME = "webrtc:";
 /** The code of a WebSocket that ends without a closing handshake. */
-const ABNORMAL_CLOSURE_CODE = 1006;
+export const ABNORMAL_CLOSURE_CODE = 1006;
 
 /** The part of a WebSocket that signaling uses. */
 export interface SignalingSocket {
   readonly readyState: number;
+  readonly bufferedAmount?: number;
   binaryType: BinaryType;
   onopen: ((event: Event) => void) | null;
   onmessage: ((event: MessageEvent<ArrayBuffer>) => void) | null;
@@ -19,7 +20,7 @@ export interface SignalingSocket {
 }
 
 /** The worker's half of a bridged socket. Its peer connection is on the page's thread. */
-class BridgeSocket implements SignalingSocket {
+export class BridgeSocket implements SignalingSocket {
   readyState: number = WebSocket.CONNECTING;
   binaryType: BinaryType = "arraybuffer";
   onopen: SignalingSocket["onopen"] = null;
@@ -54,8 +55,4 @@ class BridgeSocket implements SignalingSocket {
     this.port.close();
     this.onclose?.(new CloseEvent("close", { code: ABNORMAL_CLOSURE_CODE }));
   }
-}
-
-export function createSignalingSocket(url: string, paths: Remote<PathCommands>): SignalingSocket {
-  return url.startsWith(BRIDGE_SCHEME) ? new BridgeSocket(url, paths) : new WebSocket(url);
 }

@@ -5,7 +5,7 @@ import { WorkerAudio } from "../media/audio-worker.js";
 import { WorkerVideo } from "../media/worker-video.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
 import { ignoreStorageFailure, logFailure } from "../storage/errors.js";
-import type { InstanceRecord, VersionedState } from "../storage/instance.js";
+import type { InstanceRecord, VersionedState } from "../storage/state-store.js";
 import type { SendFileOptions } from "../storage/types.js";
 import type { Statistics, UplinkCost } from "../types.js";
 import { formatSubprotocols, selectEarlyUrl } from "./early-hello.js";
@@ -32,6 +32,7 @@ export class EngineDriver {
   video!: WorkerVideo & ProxyMarked;
   audio!: WorkerAudio & ProxyMarked;
   private stateWriter!: StateWriter;
+  private hasFallback: boolean = false;
   private readonly enterEngine = (): Engine => this.loop.enterEngine();
 
   constructor(private readonly page: Remote<PageApi>) {
@@ -42,6 +43,7 @@ export class EngineDriver {
   async startEngine(options: DriverOptions): Promise<boolean> {
     const storage = new StoreSupervisor(options.storagePort, options.storageKey, this.page.restartStorageWorker);
     let stateVersion = 0;
+    this.hasFallback = options.fallbackState !== undefined;
     this.stateWriter = new StateWriter((state: Uint8Array): Promise<boolean> =>
       this.writeState(storage, { state, stateVersion: ++stateVersion }),
     );
@@ -50,34 +52,41 @@ export class EngineDriver {
     const audioReceiver = this.audio.receiver;
     const synchronizePicture = audioReceiver.synchronizePicture.bind(audioReceiver);
     this.video = proxy(new WorkerVideo(enterEngine, options.config, page, options.display, synchronizePicture));
-    const host = new WorkerHost(enterEngine, page, this.stateWriter, links, this.video.receiver, audioReceiver);
+    const host = new WorkerHost(enterEngine, page, this.stateWriter, links, this.video, audioReceiver);
     const { urls, token } = options.config;
     const firstUrl = selectEarlyUrl(urls);
     const instanceId = crypto.getRandomValues(new Uint8Array(8));
+    const rendezvousSecret = crypto.getRandomValues(new Uint8Array(16));
     const beginJoin = async (): Promise<InstanceRecord> => {
       const opened = await storage.openSession(options.fallbackState);
       stateVersion = opened.stateVersion ?? 0;
-      const subprotocols = formatSubprotocols(token, instanceId, opened);
+      const subprotocols = formatSubprotocols(token, instanceId, opened, rendezvousSecret);
       if (firstUrl) host.dialEarly(formatNodeUrl(firstUrl, "ws", "/v1/session"), subprotocols);
       return opened;
     };
     const [createEngine, record] = await Promise.all([page.compileEngine().then(loadEngineModule), beginJoin()]);
-    const mayLackChoices = !options.isFallbackCurrent && (await storage.store.mayLackState());
-    this.loop = new EngineLoop(
-      await createEngine({ ...options.config, ...record, firstUrl, instanceId }, host, storage.store),
-      links.incoming,
-    );
+    const isFallbackUnused = this.hasFallback && options.fallbackState?.stateVersion !== record.stateVersion;
+    const mayLackChoices = options.isFallbackCurrent ? isFallbackUnused : await storage.mayLackState();
+    const config = { ...options.config, ...record, firstUrl, instanceId, rendezvousSecret, mayLackChoices };
+    this.loop = new EngineLoop(await createEngine(config, host, storage.files), links.incoming);
     this.audio.startReceivingBlocks();
     self.addEventListener("rtctransform", (event: Event): void =>
       links.attachTransformer((event as RTCTransformEvent).transformer),
     );
     void storage.waitForTakeover().then((): void => this.enterEngine().storeReplaced());
-    const hasChoices =
-      !mayLackChoices || (await this.stopMedia(options.config).then((): boolean => true, logFailure("mute and pause")));
+    storage.onCleared = (): void => this.enterEngine().storeCleared();
+    if (storage.isStoreUnknown()) {
+      void storage.waitForStore(options.fallbackState, (opened: InstanceRecord): boolean => {
+        stateVersion = opened.stateVersion ?? 0;
+        return this.enterEngine().openStore(opened) === null;
+      });
+    }
     this.loop.advanceEngine();
+    // The mute and the pause that replace lost choices must be stored before another tab relies on this one.
+    const hasChoices = !mayLackChoices || (await this.storeChanges().then((): boolean => true, logFailure("mute")));
     // The page takes an import that the engine has not reported for an interrupted one.
     await host.waitForTransferReports();
-    return hasChoices === true;
+    return hasChoices === true && record.storeId !== "";
   }
 
   refreshStatus(): void {
@@ -136,18 +145,16 @@ export class EngineDriver {
     this.enterEngine().pathFailed(pathId, cause);
   }
 
-  /** A lost mute or pause would expose the user, whereas one that is not needed takes a click. */
-  private async stopMedia({ video }: EngineConfig): Promise<void> {
-    console.warn("galewright: full storage may have lost the last choices, so the session starts muted and paused");
-    await this.enterEngine().applyAction("mute", true, "0");
-    if (!video.disabled) await this.enterEngine().applyAction("pause_video", true, "0");
-    await this.storeChanges();
-  }
-
   /** Returns false if IndexedDB has refused `state`. A killed browser can lose the fallback. */
   private async writeState(storage: StoreSupervisor, state: VersionedState): Promise<boolean> {
+    // Such a state lacks the stored transfers, so it must not outrank the stored one.
+    if (storage.isStoreUnknown()) return false;
     const isStored = await storage.saveState(state).catch(ignoreStorageFailure);
-    if (!isStored) await this.page.saveFallbackState(state);
+    // An outdated fallback would pass for the newest state of a record that has become unreadable.
+    if (!isStored || this.hasFallback) {
+      this.hasFallback = !isStored;
+      await this.page.saveFallbackState(isStored ? undefined : state);
+    }
     return isStored !== undefined;
   }
 

@@ -1,6 +1,6 @@
 // Encodes the early hello of internal/wire/early_hello.go, so that a join can begin before the engine has loaded.
 
-import type { InstanceRecord } from "../storage/instance.js";
+import type { InstanceRecord } from "../storage/state-store.js";
 
 const PROTOCOL_VERSION = 2;
 
@@ -21,15 +21,22 @@ function encodeBytes(fieldNumber: number, value: string | number[]): number[] {
   return [(fieldNumber << 3) | 2, ...encodeVarint(bytes.length), ...bytes];
 }
 
-/** Returns the subprotocols of the first dial. With a stored state, only the engine can build the hello. */
-export function formatSubprotocols(token: string, instanceId: Uint8Array, record: InstanceRecord): string[] {
-  if (record.state.length > 0) return [];
-  const [isBrowser, socketSequence, measuresRegions] = [1, 1, 1];
+/** Returns the subprotocols of the first dial. With a stored state or an unknown store, only the engine can build the hello. */
+export function formatSubprotocols(
+  token: string,
+  instanceId: Uint8Array,
+  record: InstanceRecord,
+  rendezvousSecret?: Uint8Array,
+): string[] {
+  if (record.state.length > 0 || !record.storeId) return [];
+  const [isBrowser, switchesLegs, socketSequence, measuresRegions] = [1, 1, 1, 1];
   const instance = [
     encodeFixed64(1, instanceId),
     encodeBytes(2, record.storeId),
     encodeInteger(3, record.startCount),
     encodeInteger(4, isBrowser),
+    encodeInteger(11, switchesLegs),
+    rendezvousSecret ? encodeBytes(15, [...rendezvousSecret]) : [],
   ].flat();
   const hello = [
     encodeInteger(1, PROTOCOL_VERSION),

@@ -1,15 +1,19 @@
 import { transfer, type Remote } from "comlink";
 import type { Engine, EngineHost, PageApi } from "../engine-module.js";
+import type { VideoCommands } from "../engine-api/video.js";
 import type { LinkSet } from "../carrier/link-set.js";
-import type { AudioReceiver } from "../media/audio-receiver.js";
-import type { VideoReceiver } from "../media/video-receiver.js";
+import type { AudioChannels } from "../media/audio-channels.js";
 import type { Transfer } from "../types.js";
-import { createSignalingSocket, type SignalingSocket } from "./bridge-socket.js";
+import { BRIDGE_SCHEME, BridgeSocket, type SignalingSocket } from "./bridge-socket.js";
+import { listRendezvousUrls, RendezvousLink } from "./rendezvous-link.js";
+import { SocketDialer } from "./socket-dialer.js";
 import type { StateWriter } from "./state-writer.js";
 
 /** Performs the engine's I/O on WebSockets and the stored state. */
 export class WorkerHost implements EngineHost {
+  private readonly dialer = new SocketDialer();
   private readonly sockets = new Map<number, SignalingSocket>();
+  private readonly rendezvousLinks = new Map<number, RendezvousLink>();
   private earlySocket: WebSocket | undefined;
   private earlyMessages: MessageEvent<ArrayBuffer>[] = [];
   private newestReport: Promise<void> | undefined;
@@ -20,8 +24,8 @@ export class WorkerHost implements EngineHost {
     readonly page: Remote<PageApi>,
     private readonly stateWriter: StateWriter,
     readonly links: LinkSet,
-    readonly video: VideoReceiver,
-    readonly audio: AudioReceiver,
+    readonly video: VideoCommands,
+    readonly audio: AudioChannels,
   ) {}
 
   /** Begins the engine's first dial, so that its handshakes overlap the loading of the engine. */
@@ -46,9 +50,7 @@ export class WorkerHost implements EngineHost {
       this.earlyMessages = [];
       this.earlySocket = undefined;
       const socket: SignalingSocket =
-        earlySocket && earlySocket.readyState <= WebSocket.OPEN
-          ? earlySocket
-          : createSignalingSocket(url, this.page.paths);
+        earlySocket && earlySocket.readyState <= WebSocket.OPEN ? earlySocket : this.createSocket(url);
       const reportMessage = (event: MessageEvent<ArrayBuffer>): void =>
         this.enterEngine().messageReceived(socketId, new Uint8Array(event.data));
       const reportOpening = (): void => {
@@ -76,8 +78,22 @@ export class WorkerHost implements EngineHost {
     this.sockets.get(socketId)?.send(message);
   }
 
-  deliverMessage(topic: string, data: Uint8Array, latestValue: boolean): void {
-    void this.page.deliverMessage(topic, data, latestValue).finally((): void => {
+  openRendezvous(linkId: number, turnUrls: string[]): void {
+    const reportPacket = (packet: Uint8Array): void => this.enterEngine().rendezvousPacketReceived(linkId, packet);
+    this.rendezvousLinks.set(linkId, new RendezvousLink(this.dialer, listRendezvousUrls(turnUrls), reportPacket));
+  }
+
+  sendRendezvous(linkId: number, packet: Uint8Array): void {
+    this.rendezvousLinks.get(linkId)?.sendPacket(packet);
+  }
+
+  closeRendezvous(linkId: number): void {
+    this.rendezvousLinks.get(linkId)?.close();
+    this.rendezvousLinks.delete(linkId);
+  }
+
+  deliverMessage(topic: string, data: Uint8Array, latestValue: boolean, sender: string, isRoster: boolean): void {
+    void this.page.deliverMessage(topic, data, latestValue, sender, isRoster).finally((): void => {
       if (!latestValue) this.enterEngine().markMessageConsumed();
     });
   }
@@ -115,5 +131,9 @@ export class WorkerHost implements EngineHost {
     // The page terminates this worker, so the replies to calls that waited for storage must leave first.
     const notifyPage = (): void => void setTimeout((): void => void this.page.engineStopped());
     void Promise.allSettled([...this.operations, this.stateWriter.waitUntilStored()]).then(notifyPage);
+  }
+
+  private createSocket(url: string): SignalingSocket {
+    return url.startsWith(BRIDGE_SCHEME) ? new BridgeSocket(url, this.page.paths) : this.dialer.dialSocket(url);
   }
 }

@@ -5,6 +5,7 @@ import type { PageLog, Picture, Sample, ScoredWord, StatusChange, TrialLog } fro
 const STALE_AGE_MS = 2000;
 const LATE_MS = 1000;
 const FULL_HEIGHT = 720;
+const THUMBNAIL_HEIGHT = 90;
 /** A file's rate is measured from this long after its start. */
 const FILE_RAMP_MS = 15_000;
 const STATUS_STEP_MS = 20;
@@ -101,6 +102,14 @@ function measureLateTime({ startTime, endTime, expert }: TrialLog): number {
   return totalMs;
 }
 
+/** Returns the time in which the picture on the screen had a thumbnail's size, up to LATE_MS for each. */
+function measureThumbnailTime(pictures: Picture[]): number {
+  return pictures.reduce((totalMs: number, { time, height }: Picture, index: number): number => {
+    const shownMs = Math.min((pictures[index + 1]?.time ?? time) - time, LATE_MS);
+    return totalMs + (height <= THUMBNAIL_HEIGHT ? shownMs : 0);
+  }, 0);
+}
+
 function computeSpeechMetrics(direction: string, words: ScoredWord[]): Record<string, number> {
   const delays = words.flatMap(({ delayMs }: ScoredWord): number[] => (delayMs === null ? [] : [delayMs]));
   // The recognizer's word boundaries are inexact, so each delay is the median of five words.
@@ -134,6 +143,7 @@ export function computeMetrics(trial: TrialLog): Record<string, number> {
     "Gaps over 1 s, %": (100 * sumGaps(pictures.map(getTime), trial, 1000)) / durationMs,
     "Gaps over 1 s, s": sumGaps(pictures.map(getTime), trial, 1000) / 1000,
     "Over 1 s old, s": measureLateTime(trial) / 1000,
+    "On thumbnails, s": measureThumbnailTime(pictures) / 1000,
     ...computeSpeechMetrics("up", selectInterval(trial.words?.field ?? [], startTime, endTime)),
     ...computeSpeechMetrics("down", selectInterval(trial.words?.expert ?? [], startTime, endTime)),
     "Delay p50, ms": getQuantile(pictures.map(getAge), 0.5),

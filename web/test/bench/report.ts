@@ -52,6 +52,7 @@ const TABLES: Table[] = [
     columns: [
       "Over 1 s old, s",
       "Gaps over 1 s, s",
+      "On thumbnails, s",
       "Delay p50, ms",
       "Height",
       "Frames/s",

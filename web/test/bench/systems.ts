@@ -52,6 +52,7 @@ function createGalewright(name: string, binaryDirectory: string | undefined): Sy
       urls: environment.cluster.urls,
       token: environment.issueToken(role),
       standardsOnly: name.startsWith("standards-only"),
+      codec: name.startsWith("av1") ? "av1" : undefined,
       maxAudioDelay: name.startsWith("timely") ? TIMELY_AUDIO_DELAY_MS : undefined,
     }),
     dropMediaPackets: dropDirectPackets,

@@ -25,15 +25,8 @@ function writeEntries(
   entries: Record<string, string | number>,
   transferId: number = 1,
 ): Promise<void> {
-  const writeAll = async (directoryName: string, contents: typeof entries, prefix: string): Promise<void> => {
-    const options = { create: true };
-    const top = await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1", options);
-    const directory = await top.getDirectoryHandle(directoryName, options);
-    for (const [kind, content] of Object.entries(contents)) {
-      const writable = await (await directory.getFileHandle(`${prefix}.${kind}`, options)).createWritable();
-      await (typeof content === "number" ? writable.truncate(content) : writable.write(content));
-      await writable.close();
-    }
+  const writeAll = async (sessionKey: string, contents: typeof entries, prefix: string): Promise<void> => {
+    for (const [kind, content] of Object.entries(contents)) await writeEntry(sessionKey, `${prefix}.${kind}`, content);
   };
   return page.evaluate(writeAll, key, entries, transferId.toString(16).padStart(16, "0"));
 }
@@ -57,7 +50,7 @@ describe("the call page's files", PARALLEL, (): void => {
       await Promise.all([field.waitForText("30 of 31 files delivered"), expert.waitForText("30 of 31 files received")]);
       await field.clickButton("Pause all");
       await expert.waitForText("Paused by the technician");
-      await expert.waitForText(/Storage: [\d.]+ .B used, [\d.]+ .B left/);
+      await expert.waitForText(/^Storage: [\d.]+ .B used$/m);
 
       // The SDK repeats only the newest outcomes, and a killed browser keeps only this record.
       await waitUntil(
@@ -239,20 +232,20 @@ describe("the call page's files", PARALLEL, (): void => {
       { browsers: { expert: "chromium" }, withoutNodes: true },
     ));
 
-  test("a file is not listed before its name is stored", (): Promise<void> =>
+  test("a file is listed only with its name and all of its content", (): Promise<void> =>
     Environment.run(
       async (environment: Environment): Promise<void> => {
         const page = await connectSdkPage(environment, "expert");
         const listNames = (): Promise<unknown> =>
           page.evaluate(`import("./index.js").then((sdk) => sdk.listStoredSessions())
             .then(([stored]) => stored.files.map(({ name }) => name))`);
-        const key = `expert.${environment.sessionId}`;
-        await writeEntries({ page }, key, { data: 10, digests: 32, published: "" });
+        const [key, published] = [`expert.${environment.sessionId}`, JSON.stringify({ name: "scan.bin", size: 10 })];
+        await writeEntries({ page }, key, { data: 10, digests: 32 });
         assert.deepEqual(await listNames(), []);
-        await writeEntries({ page }, key, { published: JSON.stringify({ name: "scan.bin", size: 10 }) });
+        await writeEntries({ page }, key, { published });
         assert.deepEqual(await listNames(), ["scan.bin"]);
-        await writeEntries({ page }, key, { data: 0 });
-        assert.deepEqual(await listNames(), [], "a file whose content is erased is listed");
+        await writeEntries({ page }, key, { data: "", published }, 2);
+        assert.deepEqual(await listNames(), ["scan.bin"], "a file whose content is erased is listed");
       },
       { withoutNodes: true },
     ));

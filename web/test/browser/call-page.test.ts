@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import { CallPage, createRandomFile, formatLink, startCall } from "../support/call.js";
 import { BLANK_URL, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
@@ -16,14 +17,17 @@ describe("the call page", PARALLEL, (): void => {
       await field.page.setViewport({ width: 390, height: 800 });
       await expert.page.waitForFunction('document.querySelector("#remote").videoWidth');
       const source = await (await expert.page.$("#remote"))?.boundingBox();
-      const target = await (await field.page.$("#preview"))?.boundingBox();
-      assert.ok(source && target);
+      assert.ok(source);
       // Both pictures fill their element's width and are centered in its height.
       await expert.page.mouse.move(source.x + source.width / 4, source.y + source.height / 2 + source.width / 8);
       await field.waitForElement("#remote-pointer");
-      const marker = await field.page.$eval(
+      // A warning can resize the picture, so both are measured at once.
+      const { marker, target } = await field.page.$eval(
         "div#remote-pointer",
-        ({ offsetLeft, offsetTop }: HTMLElement): [number, number] => [offsetLeft, offsetTop],
+        ({ offsetLeft, offsetTop }: HTMLElement): { marker: [number, number]; target: DOMRect } => ({
+          marker: [offsetLeft, offsetTop],
+          target: document.querySelector("#preview")?.getBoundingClientRect().toJSON() as DOMRect,
+        }),
       );
       assert.ok(
         Math.hypot(marker[0] - target.width / 4, marker[1] - target.height / 2 - target.width / 8) < 3,
@@ -67,7 +71,12 @@ describe("the call page", PARALLEL, (): void => {
         await field.clickButton("Take photo");
         await expert.waitForText(/photo-[\d-]+\.\w+ was received/);
         await expert.waitForElement("#thumbnail");
-        assert.deepEqual(await (await expert.page.$("#remote"))?.boundingBox(), { x: 0, y: 0, ...PHONE });
+        const chatBox = await (await expert.page.$("#chat"))?.boundingBox();
+        assert.ok(chatBox && chatBox.y > 0.8 * PHONE.height);
+        const expectedBox = { x: 0, y: 0, width: PHONE.width, height: chatBox.y };
+        await waitUntil("the picture fills the screen above the controls", async (): Promise<boolean> =>
+          isDeepStrictEqual(await (await expert.page.$("#remote"))?.boundingBox(), expectedBox),
+        );
         for (const selector of ["#messages li", "#toasts button:not([hidden])", "#thumbnail", "#leave", "#chat-text"]) {
           assert.ok(await (await expert.page.$(selector))?.isIntersectingViewport({ threshold: 1 }), selector);
         }

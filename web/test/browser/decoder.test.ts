@@ -27,7 +27,7 @@ function listFormats(codec: FrameFormat["codec"]): FrameFormat[] {
 async function checkDecoders(environment: Environment): Promise<void> {
   const pages = await Promise.all([environment.openTab("field", BLANK_URL), environment.openTab("expert", BLANK_URL)]);
   for (const page of pages) await page.evaluate(bundlePageScript("decoder"));
-  const formats = [...listFormats("vp8"), ...listFormats("h264")];
+  const formats = [...listFormats("vp8"), ...listFormats("h264"), ...listFormats("av1")];
   const frames = await pages[0].evaluate(
     (values: FrameFormat[]): Promise<EncodedFrame[]> => encodeFrames(values),
     formats,

@@ -101,6 +101,8 @@ void describe("the SDK shows what the browser's own WebRTC shows", PARALLEL, ():
   for (const [field, expert, codec] of [
     ["chromium", "chromium", "vp8"],
     ["chromium", "chromium", "h264"],
+    ["chromium", "chromium", "av1"],
+    ["chromium", "firefox", "av1"],
     ["chromium", "firefox", "vp8"],
     ["firefox", "chromium", "vp8"],
   ] as const) {

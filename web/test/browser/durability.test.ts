@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { describe, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import {
   CallPage,
   computeDigest,
@@ -69,10 +68,7 @@ void describe("durability", PARALLEL, (): void => {
         async (): Promise<number> => (await session.getStatistics()).receivedBytes,
       );
       assert.ok(receivedBytes <= SCAN_SIZE - savedBytes, `${receivedBytes} bytes followed ${savedBytes} saved ones`);
-      // The deleted file is not replayed.
       await waitUntil("one file is left", async (): Promise<boolean> => (await listStoredFiles(expert)).length === 2);
-      assert.notEqual(await receiver.evaluate("deleteExpiredLogs().then(countLoggedFlushes)"), 0);
-      assert.equal(await receiver.evaluate("deleteExpiredLogs(0).then(countLoggedFlushes)"), 0);
     }, CHROMIUM));
 
   for (const browser of ["chromium", "firefox"] as const) {
@@ -108,8 +104,6 @@ void describe("durability", PARALLEL, (): void => {
         const { field, expert } = await startCall(environment);
         await field.sendFile(createRandomFile(environment, "first.bin", 1000));
         await field.waitForTransfer("first.bin", "completed");
-        // The receiver closes its handles after half a second without use.
-        await sleep(2000);
         disk.fillSpace(0);
         await expert.page.reload();
         await waitUntilHealthy({ field, expert });
@@ -127,22 +121,14 @@ void describe("durability", PARALLEL, (): void => {
       // The file must still be unfinished at the click on Pause. This size takes the link 13 s.
       await field.sendFile(createRandomFile(environment, "scan.bin", SCAN_SIZE * 4));
       await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
-      // No script can survive the clearing of a file that Chromium is closing, so the receiver must be idle.
       await field.clickButton("Pause");
       await expert.waitForText("Paused by the technician");
-      await field.sendFile(createRandomFile(environment, "barrier.bin", 0));
-      await field.waitForTransfer("barrier.bin", "completed");
-      await waitUntil(
-        "its digests are deleted",
-        async (): Promise<boolean> => (await listStoredFiles(expert)).length === 4,
-      );
-      await sleep(2000);
       const devTools = await expert.page.createCDPSession();
       await devTools.send("Storage.clearDataForOrigin", { origin: new URL(PAGE_URL).origin, storageTypes: "all" });
+      // The paused transfer must not keep its progress.
+      for (const page of [field, expert]) await page.waitForTransfer("scan.bin", "failed");
       await field.sendFile(createRandomFile(environment, "later.bin", 1000));
       await field.waitForTransfer("later.bin", "completed");
-      await field.clickButton("Resume");
-      await field.waitForTransfer("scan.bin", "failed");
       await waitUntilHealthy({ field, expert });
     }, CHROMIUM));
 

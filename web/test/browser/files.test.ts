@@ -61,19 +61,9 @@ test("saved chunks that were damaged in browser storage are detected on resume a
     const path = createRandomFile(environment, FILE_NAME, FILE_SIZE / 2);
     await field.sendFile(path);
     await waitForProgress(expert);
-    const name = (await listStoredFiles(expert)).find((stored: string): boolean => stored.endsWith(".data"));
-    assert.ok(name);
     await expert.page.close();
     const editor = await environment.openTab("expert", BLANK_URL);
-    const overwriteFile = async (target: { key: string; name: string }): Promise<boolean> => {
-      const top = await (await navigator.storage.getDirectory()).getDirectoryHandle("galewright-v1");
-      const handle = await (await top.getDirectoryHandle(target.key)).getFileHandle(target.name);
-      await new Blob([new Uint8Array((await handle.getFile()).size)]).stream().pipeTo(await handle.createWritable());
-      return true;
-    };
-    await waitUntil("the closed tab has released the file", (): Promise<boolean> =>
-      editor.evaluate(overwriteFile, { key: `expert.${environment.sessionId}`, name }).catch((): boolean => false),
-    );
+    assert.ok(await editor.evaluate((): Promise<number> => damageStoredChunks()));
     const reopened = await CallPage.open(environment, "expert");
     assert.equal(await reopened.downloadDigest(FILE_NAME), await computeDigest(path));
   }));

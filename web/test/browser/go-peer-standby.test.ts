@@ -4,7 +4,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Role } from "../../src/index.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { startGoPeer } from "../support/go-peer.js";
-import { expectFailure } from "../support/known-issue.js";
 import { SERVER_ADDRESSES } from "../support/network.js";
 import { waitUntil } from "../support/process.js";
 import { connectSdkPage, waitForExpression } from "../support/sdk-page.js";
@@ -80,5 +79,5 @@ void describe("stream standby to a Go peer", PARALLEL, (): void => {
   }
 
   test("an expert in Firefox follows a Go peer's new NAT address without a new path", (): Promise<void> =>
-    expectFailure("the expert sends to the old address", checkRebindings));
+    checkRebindings());
 });

@@ -5,7 +5,6 @@ import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "puppeteer-core";
 import { BLANK_URL, bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
-import { expectFailure } from "../support/known-issue.js";
 import { connectSdkPage, waitForExpression, waitForReason } from "../support/sdk-page.js";
 
 /** Exceeds the intervals at which the SDK finds, plays and restarts an element. */
@@ -14,7 +13,7 @@ const PAUSE_COUNT = 4;
 
 async function startCardCall(environment: Environment, cameraLatencyMs: number): Promise<[Page, Page]> {
   const [field, expert] = await Promise.all([
-    connectSdkPage(environment, "field"),
+    connectSdkPage(environment, "field", { video: { cameraLatency: cameraLatencyMs * 1.1 } }),
     connectSdkPage(environment, "expert"),
   ]);
   await expert.evaluate(`${bundlePageScript("players")} addPlayer(false)`);
@@ -42,6 +41,20 @@ async function checkPauseWithoutClick(environment: Environment): Promise<void> {
 
   await expert.evaluate("player.play()");
   await waitForReason(field, "fresh_evidence");
+}
+
+async function checkPlayersOfOtherWindows(environment: Environment): Promise<void> {
+  const [field, expert] = await startCardCall(environment, 0);
+  for (const owner of [
+    `(player.remove(), document.body.appendChild(document.createElement("iframe")).contentDocument)`,
+    `(player.remove(), open("", "", "popup,width=400,height=300").document)`,
+  ]) {
+    await expert.evaluate(`addPlayer(false, ${owner})`);
+    await waitForReason(field, "fresh_evidence");
+    await waitForExpression(expert, "player.currentTime > 0.5");
+    await expert.evaluate("player.controls = true; player.pause()");
+    await waitForReason(field, "player_stalled");
+  }
 }
 
 async function checkSlowCamera(environment: Environment): Promise<void> {
@@ -81,10 +94,14 @@ void describe("hidden state of media", PARALLEL, (): void => {
 
     test(`${browser} keeps a pause that the user makes without a click`, (): Promise<void> =>
       Environment.run(checkPauseWithoutClick, { browsers: { field: "chromium", expert: browser }, initScript: "" }));
+
+    test(`${browser} reports a stopped player in a closed shadow tree of another window`, (): Promise<void> =>
+      Environment.run(checkPlayersOfOtherWindows, {
+        browsers: { field: "chromium", expert: browser },
+        initScript: "",
+      }));
   }
 
-  test("a camera with a long hidden latency sends no picture of a pause", (): Promise<void> =>
-    expectFailure("pictures of the pause were presented", (): Promise<void> =>
-      Environment.run(checkSlowCamera, { browsers: { field: "chromium" }, initScript: "" }),
-    ));
+  test("a camera sends no picture of a pause if cameraLatency covers its hidden latency", (): Promise<void> =>
+    Environment.run(checkSlowCamera, { browsers: { field: "chromium" }, initScript: "" }));
 });

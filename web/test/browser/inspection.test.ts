@@ -18,16 +18,13 @@ import {
 } from "../support/call.js";
 import { describeDifference, freezeTab } from "../support/differential.js";
 import { bundlePageScript, Environment } from "../support/environment.js";
+import { checkFreezeRecords, listFreezes, type FreezeRecord } from "../support/freezes.js";
 import { waitUntil, type NamespaceProcess } from "../support/process.js";
 import type { SoundCard } from "../support/sound-card.js";
 
 const UNPLUGGED_MS = 2000;
 const FROZEN_TAB_MS = 40_000;
 const OUTAGE_MS = 8000;
-/** A gap between pictures is a freeze from this length on. */
-const MIN_FREEZE_MS = 1000;
-/** How closely a freeze record must match the screen. */
-const RECORD_TOLERANCE_MS = 2000;
 /** A page that has just been thawed may take this long to redraw its status. */
 const REDRAW_TOLERANCE_MS = 500;
 const FILE_NAME = "scan.bin";
@@ -51,17 +48,6 @@ const HANG_UP_AT_FULL_PROGRESS = `{
   observer.observe(document.querySelector("#transfers"), { subtree: true, attributes: true });
 }`;
 
-interface Freeze {
-  startTime: number;
-  durationMs: number;
-}
-
-interface FreezeRecord {
-  started_at: string;
-  duration_ms: number;
-  source?: string;
-}
-
 function readScreenLog({ page }: CallPage): Promise<ScreenLog> {
   return page.evaluate((): ScreenLog => screenLog);
 }
@@ -82,26 +68,6 @@ async function waitUntilCallWorks(call: Call, speaker: SoundCard): Promise<void>
   assert.equal(describeDifference(shown, preview), "");
   await waitUntil("the speaker plays", async (): Promise<number> => (await speaker.measureTone(1000)).soundRatio);
   await waitUntilHealthy(call);
-}
-
-function listFreezes(pictureTimes: number[]): Freeze[] {
-  return pictureTimes
-    .map((startTime: number, index: number): Freeze => ({
-      startTime,
-      durationMs: (pictureTimes[index + 1] ?? startTime) - startTime,
-    }))
-    .filter(({ durationMs }: Freeze): boolean => durationMs >= MIN_FREEZE_MS);
-}
-
-/** Lists the freezes in `freezes` that `others` lacks. One that is shorter than the tolerance matches none as well. */
-function listUnmatched(freezes: Freeze[], others: Freeze[]): Freeze[] {
-  const isMatch = (first: Freeze, second: Freeze): boolean =>
-    Math.max(Math.abs(first.startTime - second.startTime), Math.abs(first.durationMs - second.durationMs)) <=
-    RECORD_TOLERANCE_MS;
-  return freezes.filter(
-    (freeze: Freeze): boolean =>
-      freeze.durationMs > RECORD_TOLERANCE_MS && !others.some((other: Freeze): boolean => isMatch(freeze, other)),
-  );
 }
 
 /** Returns the process that receives the webhooks. */
@@ -155,14 +121,7 @@ async function runInspection(environment: Environment): Promise<void> {
 
   const { pictureTimes, falselyLiveMs } = await readScreenLog(expert);
   assert.ok(falselyLiveMs <= REDRAW_TOLERANCE_MS, `a stale picture was shown as live for ${falselyLiveMs} ms`);
-  const { freezes } = await cluster.requestApi<{ freezes: FreezeRecord[] }>(`sessions/${sessionId}/freezes`);
-  const seen = listFreezes(pictureTimes);
-  const recorded = freezes.map(({ started_at, duration_ms }: FreezeRecord): Freeze => ({
-    startTime: Date.parse(started_at),
-    durationMs: duration_ms,
-  }));
-  environment.appendLog("test", JSON.stringify({ seen, freezes }));
-  assert.deepEqual([listUnmatched(seen, recorded), listUnmatched(recorded, seen)], [[], []]);
+  const freezes = await checkFreezeRecords(environment, listFreezes(pictureTimes));
   const longFreezes = freezes.filter(({ duration_ms }: FreezeRecord): boolean => duration_ms >= OUTAGE_MS);
   assert.deepEqual(longFreezes.map(({ source }: FreezeRecord): unknown => source).sort(), [
     "expert_away",

@@ -4,9 +4,8 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import type { Page } from "puppeteer-core";
 import { BLANK_URL, bundlePageScript, Environment, PAGE_URL, PARALLEL } from "../support/environment.js";
-import { expectFailure } from "../support/known-issue.js";
 import { ProfileDisk } from "../support/profile-disk.js";
-import { connectSdkPage, findStorageWorker, waitForExpression } from "../support/sdk-page.js";
+import { connectSdkPage, findStorageWorker, waitForExpression, waitForReason } from "../support/sdk-page.js";
 
 const OFFLINE = { browsers: { field: "chromium" }, withoutNodes: true } as const;
 const { origin } = new URL(PAGE_URL);
@@ -19,12 +18,16 @@ async function setQuota(environment: Environment, quotaSize: number): Promise<Pa
   return blank;
 }
 
-/** Makes a choice on full storage, and returns the page of the next instance, whose storage has `laterQuotaSize`. */
-async function restartAfterChoice(environment: Environment, isStopped: boolean, laterQuotaSize: number): Promise<Page> {
+/** Mutes and pauses on full storage, and returns the page of the next instance, whose storage has `laterQuotaSize`. */
+async function restartAfterStop(
+  environment: Environment,
+  laterQuotaSize: number,
+  beforeStop?: (page: Page) => Promise<void>,
+): Promise<Page> {
   await setQuota(environment, 1);
-  environment.sessionId = "full";
   const page = await connectSdkPage(environment, "field");
-  await page.evaluate(`session.setMuted(${isStopped}).then(() => session.setVideoPaused(${isStopped}))`);
+  await beforeStop?.(page);
+  await page.evaluate("session.setMuted(true).then(() => session.setVideoPaused(true))");
   await page.close();
   const blank = await setQuota(environment, laterQuotaSize);
   await waitForExpression(blank, "navigator.locks.query().then(({ held }) => held.length === 0)");
@@ -44,17 +47,16 @@ async function offerFile(page: Page): Promise<void> {
 }
 
 void describe("storage without a node", PARALLEL, (): void => {
-  for (const isStopped of [true, false]) {
-    test(`${isStopped ? "a mute" : "an unmute"} is durable if storage became full after an earlier session`, (): Promise<void> =>
-      Environment.run(async (environment: Environment): Promise<void> => {
-        await (await connectSdkPage(environment, "field")).evaluate("session.close()");
-        await checkChoices(await restartAfterChoice(environment, isStopped, 1), isStopped);
-      }, OFFLINE));
-  }
+  test("a mute and a pause hold if storage became full after an earlier session", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      await (await connectSdkPage(environment, "field")).evaluate("session.close()");
+      environment.sessionId = "full";
+      await checkChoices(await restartAfterStop(environment, 1), true);
+    }, OFFLINE));
 
   test("a mute and a pause hold if storage was full before the origin's first session", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
-      const page = await restartAfterChoice(environment, true, 1);
+      const page = await restartAfterStop(environment, 1);
       await checkChoices(page, true);
       // Neither a reload nor a second tab can have lost a choice.
       await page.evaluate("session.setMuted(false).then(() => session.setVideoPaused(false))");
@@ -95,8 +97,14 @@ void describe("storage without a node", PARALLEL, (): void => {
 
   test("a mute and a pause hold if full storage is freed between a crash and the next start", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
-      const page = await restartAfterChoice(environment, true, 1e9);
-      await expectFailure("the choices are lost", (): Promise<void> => checkChoices(page, true));
+      await environment.cluster.startNodes();
+      const page = await restartAfterStop(environment, 1e9, async (first: Page): Promise<void> => {
+        await waitForReason(first, "peer_absent");
+        await environment.network.runScript("field", "ip route delete default");
+      });
+      await environment.network.runScript("field", "ip route add default via 10.1.0.1");
+      await waitForReason(page, "peer_absent");
+      await checkChoices(page, true);
     }, OFFLINE));
 
   test("a cancellation that is not awaited precedes the close that follows it", (): Promise<void> =>

@@ -31,9 +31,9 @@ function createRepository(directory: string): string {
   return `git+file://${repository}`;
 }
 
-/** Builds the example in docs/browser.md, so that the documentation is tested too. */
+/** Builds the example in the manual, so that the documentation is tested too. */
 function buildExample(directory: string, link: URLSearchParams, createPackage: (directory: string) => string): void {
-  const example = /```ts\n(.*?)```/s.exec(readFileSync("../docs/browser.md", "utf8"))?.[1];
+  const example = /```ts\n(.*?)```/s.exec(readFileSync("../docs/manual/2-integrate.md", "utf8"))?.[1];
   assert.ok(example);
   const files: Record<string, string> = {
     "package.json": '{ "type": "module" }',

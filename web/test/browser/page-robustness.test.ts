@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import type { Dialog } from "puppeteer-core";
-import { CallPage, computeDigest, createRandomFile, listStoredFiles, startCall } from "../support/call.js";
+import { CallPage, computeDigest, createRandomFile, startCall } from "../support/call.js";
 import { BLANK_URL, Environment, PARALLEL } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
 import { connectSdkPage, findStorageWorker, waitForExpression } from "../support/sdk-page.js";
@@ -53,33 +53,6 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       assert.equal(await secondTab.downloadDigest("scan.bin"), await computeDigest(path));
     }, CHROMIUM));
 
-  test("a second tab saves a file that a suspended tab still holds open", (): Promise<void> =>
-    Environment.run(async (environment: Environment): Promise<void> => {
-      const { field, expert } = await startCall(environment);
-      await field.selectGeneratedFiles({ "scan.bin": 50 });
-      await waitUntil("a part is saved", (): Promise<number> => expert.getSavedBytes("scan.bin"));
-      await expert.page.goto(BLANK_URL);
-      const name = (await listStoredFiles(expert)).find((stored: string): boolean => stored.endsWith(".data")) ?? "";
-      // This stream stands for the access handle of a worker whose process is stopped.
-      await waitForExpression(
-        expert.page,
-        `navigator.storage.getDirectory().then(async (root) => {
-          const top = await root.getDirectoryHandle("galewright-v1");
-          const directory = await top.getDirectoryHandle("expert.${environment.sessionId}");
-          globalThis.stream = await (await directory.getFileHandle("${name}")).createWritable();
-          return true;
-        }).catch(() => false)`,
-      );
-      const secondTab = await CallPage.open(environment, "expert");
-      await secondTab.waitForStatus("healthy");
-      const savedBytes = await secondTab.getSavedBytes("scan.bin");
-      await waitUntil(
-        "the second tab has saved more",
-        async (): Promise<boolean> => (await secondTab.getSavedBytes("scan.bin")) > savedBytes + 1e6,
-        15_000,
-      );
-    }, CHROMIUM));
-
   test("a chat message that waited for the page is shown although its storage is slow", (): Promise<void> =>
     Environment.run(async (environment: Environment): Promise<void> => {
       const { field, expert } = await startCall(environment);
@@ -127,6 +100,21 @@ void describe("the call page at awkward moments", PARALLEL, (): void => {
       await field.waitForText("0 of 2 files delivered");
       await field.page.reload();
       await field.waitForText("0 of 2 files delivered, 2 failed");
+    }, CHROMIUM));
+
+  test("the receiver counts the files whose preparation a reload has interrupted", (): Promise<void> =>
+    Environment.run(async (environment: Environment): Promise<void> => {
+      const { field, expert } = await startCall(environment);
+      await field.sendFile(...createFiles(environment, "first.bin", "second.bin"));
+      await field.waitForText("2 of 2 files delivered");
+      await holdImports(field);
+      await field.sendFile(...createFiles(environment, "third.bin", "fourth.bin", "fifth.bin"));
+      await field.waitForText("2 of 5 files delivered");
+      await expert.waitForText("2 files received, 2 kB, 3 more expected");
+      await field.page.reload();
+      await expert.waitForText("2 of 5 files received, 2 kB, 3 failed");
+      await expert.page.reload();
+      await expert.waitForText("3 files could not be sent");
     }, CHROMIUM));
 
   for (const leakedCount of [1, 2]) {

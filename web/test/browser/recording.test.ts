@@ -62,6 +62,9 @@ async function checkRecording(environment: Environment, mimeType: string): Promi
   await field.evaluate("card = { width: 480, height: 270, firstColorIndex: 1 }; tone.value = 0.3");
   await waitForExpression(expert, "presentedColors.at(-1)[0] > 128");
   await sleep(PHASE_MS);
+  await field.evaluate("session.publishStream(microphone)");
+  await waitForReason(expert, "capture_stalled");
+  await sleep(PHASE_MS);
   await expert.evaluate("session.close()");
   await waitForExpression(expert, "recorder.state === 'inactive' && parts.length > 0");
   const path = join(environment.directory, "recording");
@@ -72,6 +75,11 @@ async function checkRecording(environment: Environment, mimeType: string): Promi
   const whiteIndex = decodeTrack(path, `-vf ${patch} -pix_fmt gray -f rawvideo`).findIndex(
     (luma: number): boolean => luma > 128,
   );
+  // The band of a picture that is not live is red, so its Cr is high.
+  const corner = `setpts=PTS-STARTPTS,fps=${BLOCK_RATE},crop=8:8:8:344,scale=2:2,format=yuv420p,extractplanes=v`;
+  const marks = [...decodeTrack(path, `-vf ${corner} -f rawvideo`)].map((value: number): boolean => value > 200);
+  assert.ok(!marks.slice(whiteIndex, whiteIndex + BLOCK_RATE).every(Boolean), "the live picture is marked");
+  assert.ok(marks.slice(-BLOCK_RATE).every(Boolean), "the frozen picture is not marked");
   const [fieldBlocks, expertBlocks] = [listToneBlocks(path, "field"), listToneBlocks(path, "expert")];
   const offset = (fieldBlocks.indexOf(true) - whiteIndex) / BLOCK_RATE;
   assert.ok(whiteIndex > 0 && Math.abs(offset) < MAX_OFFSET_SECONDS, `the sound follows the picture by ${offset} s`);

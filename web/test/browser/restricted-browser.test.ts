@@ -1,14 +1,13 @@
 // Calls from browsers whose settings or age take something away.
 
 import assert from "node:assert/strict";
-import { mkdirSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { CallPage, createRandomFile, startCall, waitUntilHealthy, type Call } from "../support/call.js";
 import { bundlePageScript, Environment, PARALLEL } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
 import { connectSdkPage } from "../support/sdk-page.js";
+import { blockSiteData } from "../support/site-data.js";
 
 async function checkCallWithoutExpertStorage(environment: Environment): Promise<void> {
   const { field, expert } = await startCall(environment);
@@ -53,10 +52,7 @@ void describe("restricted browsers", PARALLEL, (): void => {
   test("Chromium with site data blocked has picture and sound, refuses a file, and keeps offline choices", (): Promise<void> =>
     Environment.run(
       (environment: Environment): Promise<void> => {
-        const profileDirectory = join(environment.directory, "profile-expert/Default");
-        const preferences = { profile: { default_content_setting_values: { cookies: 2 } } };
-        mkdirSync(profileDirectory, { recursive: true });
-        writeFileSync(join(profileDirectory, "Preferences"), JSON.stringify(preferences));
+        blockSiteData(environment, "expert");
         return checkCallWithoutExpertStorage(environment);
       },
       { browsers: { expert: "chromium" } },

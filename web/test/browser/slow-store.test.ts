@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Page, WebWorker } from "puppeteer-core";
 import { Environment } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
-import { connectSdkPage, findStorageWorker, waitForExpression } from "../support/sdk-page.js";
+import { connectSdkPage, waitForExpression } from "../support/sdk-page.js";
 
 const CHROMIUM = { browsers: { field: "chromium", expert: "chromium" } } as const;
 /** An offer takes two round trips of 60 ms to reach the expert. */
@@ -17,24 +17,12 @@ const HOLD_CALLS_SCRIPT = `{
   globalThis.heldCalls = {};
   MessagePort.prototype.postMessage = function (...values) {
     const send = () => postMessage.apply(this, values);
-    if (!heldCalls[values[0]?.path?.[0]]?.push(send)) send();
+    if (!heldCalls[values[0]?.path?.at(-1)]?.push(send)) send();
   };
   globalThis.holdCalls = (method) => void (heldCalls[method] = []);
   globalThis.releaseCalls = (method) => {
     for (const send of heldCalls[method]) send();
     delete heldCalls[method];
-  };
-}`;
-/** The first removal of a sender's copy waits for `continueRemoval`, which resolves when that removal has ended. */
-const HOLD_REMOVAL_SCRIPT = `{
-  const { prototype } = FileSystemDirectoryHandle;
-  const { removeEntry } = prototype;
-  prototype.removeEntry = function (name, options) {
-    if (!name.endsWith(".source")) return removeEntry.call(this, name, options);
-    prototype.removeEntry = removeEntry;
-    return new Promise((resolve, reject) => {
-      globalThis.continueRemoval = () => removeEntry.call(this, name, options).then(resolve, reject);
-    });
   };
 }`;
 
@@ -68,16 +56,10 @@ async function checkOfferOrder(environment: Environment): Promise<void> {
 
 async function checkCancellationDuringRead(environment: Environment): Promise<void> {
   const [field, , worker] = await sendWithHeldCall(environment, "readFile");
-  const storageWorker = findStorageWorker(field);
-  await storageWorker.evaluate(HOLD_REMOVAL_SCRIPT);
   await waitForExpression(field, `transfers["note.txt"]`);
   await field.evaluate(`session.cancelTransfer(transfers["note.txt"].id)`);
-  await waitInWorker(storageWorker, `"continueRemoval" in globalThis`);
-  // The read opens the copy again, which the removal has just closed.
-  await worker.evaluate(`holdCalls("closeFile"), releaseCalls("readFile")`);
-  await waitInWorker(worker, "heldCalls.closeFile.length");
-  await storageWorker.evaluate("continueRemoval()");
-  await worker.evaluate(`releaseCalls("closeFile")`);
+  await waitForExpression(field, `transfers["note.txt"].state === "cancelled"`);
+  await worker.evaluate(`releaseCalls("readFile")`);
   await waitForExpression(field, "listStorage().then((names) => names.length === 0)");
 }
 

@@ -114,7 +114,7 @@ describe("browser storage", PARALLEL, (): void => {
       async (environment: Environment): Promise<void> => {
         const first = await startCall(environment);
         const keptPath = createRandomFile(environment, "kept.bin", 500_000);
-        await first.field.sendFile(keptPath, createRandomFile(environment, "downloaded.bin", 3_000_000));
+        await first.field.sendFile(keptPath, createRandomFile(environment, "downloaded.bin", 1_500_000));
         await first.expert.waitForTransfer("kept.bin", "completed");
         await first.expert.waitForTransfer("downloaded.bin", "completed");
         const devTools = await first.expert.page.createCDPSession();

@@ -29,7 +29,10 @@ function collectBase64(packets: string[]): VideoEncoderInit & AudioEncoderInit {
 
 function renderSquare(timeMs: number): VideoFrame {
   const canvas = new OffscreenCanvas(320, 180);
-  canvas.getContext("2d")?.fillRect(0.06 * timeMs, 0, 20, 20);
+  const context = canvas.getContext("2d");
+  // An encoder sees the transparent canvas as black, and a clip that never changes is a hung camera.
+  if (context) context.fillStyle = `hsl(${timeMs / 10} 100% 50%)`;
+  context?.fillRect(0.06 * timeMs, 0, 20, 20);
   return new VideoFrame(canvas, { timestamp: 1000 * timeMs });
 }
 

@@ -34,7 +34,7 @@ globalThis.encodeFrames = async (formats: FrameFormat[]): Promise<EncodedFrame[]
     frameEncoded: (header: FrameHeader, payload: Uint8Array): void => output.resolve({ header, payload: [...payload] }),
   };
   const createEncoder = (codec: VideoCodec): FrameEncoder => new FrameEncoder((): typeof engine => engine, codec);
-  const encoders = { vp8: createEncoder("vp8"), h264: createEncoder("h264") };
+  const encoders = { vp8: createEncoder("vp8"), h264: createEncoder("h264"), av1: createEncoder("av1") };
   for (const [number, { codec, width, height, colorSpace }] of formats.entries()) {
     const timestamp = Math.round((1e6 * number) / FRAME_RATE);
     const pixels = new Uint8Array(1.5 * width * height).fill(100 + number);
@@ -54,6 +54,10 @@ globalThis.encodeFrames = async (formats: FrameFormat[]): Promise<EncodedFrame[]
       codec,
       bitrate: BITRATE,
       keepsColorSpace: true,
+      thumbnail: false,
+      hidden: false,
+      track: 0,
+      allowsAv1: true,
     };
     output = Promise.withResolvers();
     encoders[codec].encodeFrame(frame, plan, { width, height }, FRAME_RATE);

@@ -7,18 +7,19 @@ declare global {
   /** The colour of the top left patch of each picture that `player` has presented. */
   var presentedColors: number[][];
   /** With `isAttached` false, it sets `srcObject` itself. */
-  var addPlayer: (isAttached: boolean) => void;
+  /** `owner` is the document that gets the element. */
+  var addPlayer: (isAttached: boolean, owner?: Document) => void;
   var card: CardOptions;
   /** Publishes a camera that shows `card` as it was `latencyMs` before each frame's timestamp. */
   var publishCard: (latencyMs: number, otherTracks?: MediaStreamTrack[]) => Promise<void>;
 }
 
-globalThis.addPlayer = (isAttached: boolean): void => {
-  const video = (globalThis.player = document.createElement("video"));
-  const host = document.createElement("div");
+globalThis.addPlayer = (isAttached: boolean, owner: Document = document): void => {
+  const video = (globalThis.player = owner.createElement("video"));
+  const host = owner.createElement("div");
   // No query reaches an element in a closed shadow tree.
   (isAttached ? host : host.attachShadow({ mode: "closed" })).append(video);
-  document.body.replaceChildren(host);
+  owner.body.replaceChildren(host);
   globalThis.presentedColors = [];
   const recordPicture = (): void => {
     if (video === player && !video.paused) presentedColors.push(readCard(video)?.colors[0] ?? []);

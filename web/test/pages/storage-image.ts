@@ -1,11 +1,12 @@
 // Reads and replaces all of the SDK's browser storage, without a session.
 
 import { deleteDB, openDB, type IDBPDatabase } from "idb";
-import * as instance from "../../src/storage/instance.js";
+import { listEntryKeys, listEntryNames } from "../../src/storage/entry.js";
 import * as reclamation from "../../src/storage/reclamation.js";
-import * as redoLog from "../../src/storage/redo-log.js";
+import * as stateStore from "../../src/storage/state-store.js";
+import { commitWrites, listWrites, type WriteKey } from "../../src/storage/write-database.js";
 
-/** One session's record and files. Bytes are in Base64. */
+/** One session's record and files, as the releases up to cea17701 stored them. Bytes are in Base64. */
 export interface StorageImage {
   key: string;
   record: { storeId: string; startCount: number; state: string; openedAt?: number };
@@ -14,16 +15,18 @@ export interface StorageImage {
 
 declare global {
   var removeIdleSessions: typeof reclamation.removeIdleSessions;
-  var listOpenTimes: typeof instance.listOpenTimes;
-  /** Syncs no name. */
-  var deleteExpiredLogs: (minAgeMs?: number) => Promise<void>;
-  var countLoggedFlushes: () => Promise<number>;
+  var listOpenTimes: typeof stateStore.listOpenTimes;
+  /** Replaces the stored bytes of all incoming files with zeros, and returns the number of changed records. */
+  var damageStoredChunks: () => Promise<number>;
+  /** A number is that many zero bytes. */
+  var writeEntry: (key: string, name: string, content: string | number) => Promise<void>;
   var restoreStorage: (image: StorageImage) => Promise<void>;
   /** Returns the names of the files of all sessions. */
   var listStorage: () => Promise<string[]>;
 }
 
 const STORAGE_NAME = "galewright-v1";
+const WRITE_SIZE = 4 << 20;
 
 function decodeBytes(base64: string): Uint8Array<ArrayBuffer> {
   return Uint8Array.from(atob(base64), (character: string): number => character.charCodeAt(0));
@@ -34,10 +37,22 @@ async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
 }
 
 globalThis.removeIdleSessions = reclamation.removeIdleSessions;
-globalThis.listOpenTimes = instance.listOpenTimes;
-globalThis.deleteExpiredLogs = redoLog.deleteExpiredLogs.bind(undefined, (): Promise<void> => Promise.resolve(), false);
-globalThis.countLoggedFlushes = async (): Promise<number> =>
-  (await openDB(`${STORAGE_NAME}-redo-log`)).count("flushes");
+globalThis.listOpenTimes = stateStore.listOpenTimes;
+
+globalThis.damageStoredChunks = async (): Promise<number> => {
+  const keys = (await listWrites([])).filter(([, name]: WriteKey): boolean => name.endsWith(".data"));
+  const database = await openDB(`${STORAGE_NAME}-files`);
+  for (const key of keys) await database.put("writes", new Blob([new Uint8Array(key[5])]), key);
+  database.close();
+  return keys.length;
+};
+
+globalThis.writeEntry = async (key: string, name: string, content: string | number): Promise<void> => {
+  if (typeof content === "string")
+    return commitWrites(key, 1, [{ name, offset: 0, data: new TextEncoder().encode(content) }]);
+  for (let offset = 0; offset < content; offset += WRITE_SIZE)
+    await commitWrites(key, 1, [{ name, offset, data: new Uint8Array(Math.min(WRITE_SIZE, content - offset)) }]);
+};
 
 globalThis.restoreStorage = async ({ key, record, files }: StorageImage): Promise<void> => {
   await deleteDB(STORAGE_NAME);
@@ -55,8 +70,6 @@ globalThis.restoreStorage = async ({ key, record, files }: StorageImage): Promis
 
 globalThis.listStorage = async (): Promise<string[]> => {
   const names: string[] = [];
-  for await (const directory of (await openTopDirectory()).values()) {
-    names.push(...(await Array.fromAsync((directory as FileSystemDirectoryHandle).keys()).catch((): string[] => [])));
-  }
+  for (const key of await listEntryKeys()) names.push(...(await listEntryNames(key)));
   return names;
 };

@@ -179,6 +179,15 @@ export async function startCall(environment: Environment): Promise<Call> {
   return { field, expert };
 }
 
+interface Invitations {
+  tokens: Record<string, { token: string }>;
+}
+
+export async function joinCall(environment: Environment, role: Role, invitation: string): Promise<CallPage> {
+  const { tokens } = await environment.cluster.runCommand<Invitations>(invitation);
+  return CallPage.open(environment, role, formatLink(environment, Object.values(tokens)[0]?.token ?? ""));
+}
+
 export async function waitUntilHealthy({ field, expert }: Call, path?: PathKind): Promise<void> {
   await Promise.all([field.waitForStatus("healthy", path), expert.waitForStatus("healthy", path)]);
 }

@@ -1,13 +1,13 @@
 import { createHash, createHmac, X509Certificate } from "node:crypto";
-import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { Role } from "../../src/index.js";
 import { PUBLIC_NETWORKS, SERVER_ADDRESSES, type Network } from "./network.js";
 import { waitUntil, type NamespaceProcess } from "./process.js";
 
 export const RELAY_HOST = "relay.example.test";
-const RELAY_HOSTS = [RELAY_HOST, "relay-2.example.test"] as const;
-type RelayHost = (typeof RELAY_HOSTS)[number];
+const RELAY_HOSTS = [RELAY_HOST, "relay-2.example.test", "relay-3.example.test"] as const;
+export type RelayHost = (typeof RELAY_HOSTS)[number];
 const SIGNALING_HOSTS = ["signaling-1.example.test", "signaling-2.example.test", "signaling-3.example.test"] as const;
 type SignalingHost = (typeof SIGNALING_HOSTS)[number];
 
@@ -24,7 +24,7 @@ export function signToken(keyId: string, secret: string, claims: object, ageSeco
 }
 
 /** Default settings, but for addresses, TLS on port 443 and fewer shards. The relay trusts no private network. */
-function buildClusterFile(directory: string, relayHosts: RelayHost[], regions: string[]): object {
+function buildClusterFile(directory: string, relayHosts: RelayHost[], regions: string[], sfuCount: number): object {
   const describeRelay = (host: RelayHost, index: number): object => ({
     id: index + 1,
     region: regions[index],
@@ -50,17 +50,23 @@ function buildClusterFile(directory: string, relayHosts: RelayHost[], regions: s
       "data-dir": join(directory, host),
     },
   });
+  const describeSfu = (host: RelayHost, index: number): object => ({ id: index + 1, host: SERVER_ADDRESSES[host] });
   return {
     "cluster-id": "test",
     signaling: { settings: { shards: 3 }, nodes: SIGNALING_HOSTS.map(describeNode) },
     relay: { nodes: relayHosts.map(describeRelay) },
+    // An earlier release refuses this key.
+    ...(sfuCount > 0 && { sfu: { nodes: RELAY_HOSTS.slice(0, sfuCount).map(describeSfu) } }),
   };
 }
 
 /** Three signaling nodes and their relays, from `galewright generate` and run by the production commands. */
 export class Cluster {
   readonly urls: string[] = SIGNALING_HOSTS.map((host: string): string => `wss://${host}`);
+  /** By their IDs. */
+  readonly sfus = new Map<string, NamespaceProcess>();
   private readonly nodes = new Map<SignalingHost, NamespaceProcess>();
+  private readonly relays = new Map<RelayHost, NamespaceProcess>();
 
   constructor(
     private readonly network: Network,
@@ -68,35 +74,58 @@ export class Cluster {
     private readonly programPath: string,
     private readonly relayCount: number = 1,
     private readonly regions: string[] = [],
+    private readonly sfuCount: number = 0,
   ) {}
 
   get caPath(): string {
     return join(this.directory, "operator/ca.pem");
   }
 
-  async generateConfiguration(): Promise<void> {
+  async generateConfiguration(hasStorage: boolean = false): Promise<void> {
     const path = join(this.directory, "cluster.yaml");
     writeFileSync(
       path,
-      JSON.stringify(buildClusterFile(this.directory, RELAY_HOSTS.slice(0, this.relayCount), this.regions)),
+      JSON.stringify({
+        ...buildClusterFile(this.directory, RELAY_HOSTS.slice(0, this.relayCount), this.regions, this.sfuCount),
+        ...(hasStorage && { storage: { location: join(this.directory, "storage") } }),
+      }),
     );
     await this.network.runScript("servers", `'${this.programPath}' generate '${path}'`);
   }
 
   async startNodes(signalingFlags: string[] = []): Promise<void> {
-    const startNode = (kind: string, nodeId: number): NamespaceProcess =>
-      this.network.startProcess("servers", [
-        this.programPath,
-        kind,
-        `--config=${this.directory}/nodes/${kind}-${nodeId}/config.yaml`,
-        ...(kind === "signaling" ? signalingFlags : []),
-      ]);
-    for (const [index, host] of SIGNALING_HOSTS.entries()) this.nodes.set(host, startNode("signaling", index + 1));
-    await this.waitUntilReady(`${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403`);
+    await this.startSignalingNodes(signalingFlags);
     for (const [index, host] of RELAY_HOSTS.slice(0, this.relayCount).entries()) {
-      startNode("relay", index + 1);
+      this.relays.set(host, this.startNode("relay", index + 1));
       await this.waitUntilReady(`${SERVER_ADDRESSES[host]}:7404`);
     }
+    for (const [index, host] of RELAY_HOSTS.slice(0, this.sfuCount).entries()) {
+      this.sfus.set(`sfu-${index + 1}`, this.startNode("sfu", index + 1));
+      await this.waitUntilReady(`${SERVER_ADDRESSES[host]}:7406`);
+    }
+  }
+
+  async startSignalingNodes(flags: string[] = []): Promise<void> {
+    for (const [index, host] of SIGNALING_HOSTS.entries())
+      this.nodes.set(host, this.startNode("signaling", index + 1, flags));
+    await this.waitUntilReady(`${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403`);
+  }
+
+  /** Restarts one node at a time, with the default flags. */
+  async restartSignalingNodes(): Promise<void> {
+    for (const [index, host] of SIGNALING_HOSTS.entries()) {
+      await this.nodes.get(host)?.stop();
+      this.nodes.set(host, this.startNode("signaling", index + 1));
+      await this.waitUntilReady(`${SERVER_ADDRESSES[host]}:7403`);
+    }
+  }
+
+  /** Returns once the processes have released their ports and data directories. */
+  async killSignalingNodes(erasesDisks: boolean = false): Promise<void> {
+    for (const node of this.nodes.values()) node.kill();
+    const listListeners = (): Promise<string> => this.network.runScript("servers", "ss -Htln sport :7401");
+    await waitUntil("the signaling nodes have exited", async (): Promise<boolean> => !(await listListeners()));
+    if (erasesDisks) for (const host of SIGNALING_HOSTS) rmSync(join(this.directory, host), { recursive: true });
   }
 
   /** Returns the SHA-256 of each node's public key, by which Chromium can be told to trust it. */
@@ -121,12 +150,38 @@ export class Cluster {
     for (const host of SIGNALING_HOSTS.slice(1)) this.nodes.get(host)?.kill();
   }
 
+  /** Returns the relays that hold an allocation, which is a UDP socket beside the listening one. */
+  async listUsedRelays(): Promise<RelayHost[]> {
+    const sockets = await this.network.runScript("servers", "ss -Huan not sport :3478");
+    return [...this.relays.keys()].filter((host: RelayHost): boolean => sockets.includes(`${SERVER_ADDRESSES[host]}:`));
+  }
+
+  killRelay(host: RelayHost): void {
+    this.relays.get(host)?.kill();
+  }
+
+  /** Kills the relay `host`, the signaling node of its region, and one of another region. */
+  killRegionAndMajority(host: RelayHost): void {
+    this.killRelay(host);
+    const survivorIndex = (RELAY_HOSTS.indexOf(host) + 1) % SIGNALING_HOSTS.length;
+    for (const other of SIGNALING_HOSTS.toSpliced(survivorIndex, 1)) this.nodes.get(other)?.kill();
+  }
+
   /** Returns the answer to a GET of `path` below /v1/ of the admin API. */
   async requestApi<Answer>(path: string): Promise<Answer> {
     const key = readFileSync(join(this.directory, "operator/admin-key.secret"), "utf8").trim();
     const url = `https://${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403/v1/${path}`;
     const request = `curl -sf --noproxy '*' --cacert '${this.caPath}' -H 'Authorization: Bearer ${key}' ${url}`;
     return JSON.parse(await this.network.runScript("servers", request)) as Answer;
+  }
+
+  /** Runs a command of the operator, such as "calls list", and returns its JSON. */
+  async runCommand<Answer>(words: string): Promise<Answer> {
+    const flags = `--admin-url https://${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403 --ca-file '${this.caPath}'`;
+    const keyFlag = `--api-key-file '${join(this.directory, "operator/admin-key.secret")}'`;
+    return JSON.parse(
+      await this.network.runScript("servers", `'${this.programPath}' ${words} --json ${flags} ${keyFlag}`),
+    ) as Answer;
   }
 
   async killNodeOfFieldPeer(): Promise<void> {
@@ -137,6 +192,11 @@ export class Cluster {
       return;
     }
     throw new Error("the field peer has no signaling socket");
+  }
+
+  private startNode(kind: string, nodeId: number, flags: string[] = []): NamespaceProcess {
+    const configFlag = `--config=${this.directory}/nodes/${kind}-${nodeId}/config.yaml`;
+    return this.network.startProcess("servers", [this.programPath, kind, configFlag, ...flags]);
   }
 
   private async waitUntilReady(address: string): Promise<void> {

@@ -44,7 +44,10 @@ export interface EnvironmentOptions extends NetworkOptions {
   binaryDirectory?: string;
   /** Generates the cluster's certificates, but starts no node. */
   withoutNodes?: boolean;
-  relayCount?: 1 | 2;
+  relayCount?: 1 | 2 | 3;
+  sfuCount?: 1 | 2;
+  /** Gives the cluster a directory for the files of calls. */
+  hasStorage?: boolean;
   /** The region of each signaling node, and of the relay with the same index. */
   regions?: string[];
 }
@@ -86,6 +89,7 @@ export class Environment {
       this.getProgramPath("galewright"),
       options.relayCount,
       options.regions,
+      options.sfuCount,
     );
     openEnvironments.add(this);
   }
@@ -99,7 +103,7 @@ export class Environment {
     let printsLog = true;
     try {
       await environment.network.connectHosts(TESTBED_PATH);
-      await environment.cluster.generateConfiguration();
+      await environment.cluster.generateConfiguration(options.hasStorage);
       if (!options.withoutNodes) await environment.cluster.startNodes();
       const result = await use(environment);
       printsLog = "GALEWRIGHT_VERBOSE" in process.env;

@@ -1,7 +1,7 @@
 import assert, { AssertionError } from "node:assert/strict";
 
 /**
- * Marks `check` as expected to fail, because of a known issue in the README. It must fail at an assertion whose message
+ * Marks `check` as expected to fail, because of a known issue. It must fail at an assertion whose message
  * contains `expectedMessage`. Any other error is thrown, and so is one if `check` passes.
  */
 export async function expectFailure(expectedMessage: string, check: () => unknown): Promise<void> {
@@ -12,6 +12,6 @@ export async function expectFailure(expectedMessage: string, check: () => unknow
     throw error;
   }
   assert.fail(
-    `expected the failure "${expectedMessage}"; if the issue is fixed, remove expectFailure and its README row`,
+    `expected the failure "${expectedMessage}"; if the issue is fixed, remove expectFailure and its row in docs/known-issues.md`,
   );
 }

@@ -8,6 +8,7 @@ import { waitUntil, type NamespaceProcess } from "./process.js";
 
 /** Reserved ranges that stand for public addresses here. */
 const NAT_NETWORK = "198.18.0.0/15";
+const OFFICE_ADDRESS = "198.18.2.1";
 export const PUBLIC_NETWORKS: string[] = [NAT_NETWORK, "203.0.113.0/24"];
 
 export const SERVER_ADDRESSES = {
@@ -16,6 +17,7 @@ export const SERVER_ADDRESSES = {
   "signaling-3.example.test": "203.0.113.3",
   "relay.example.test": "203.0.113.4",
   "relay-2.example.test": "203.0.113.5",
+  "relay-3.example.test": "203.0.113.6",
 } as const;
 
 /** A start and an end, in milliseconds since the link's first packet. */
@@ -93,7 +95,7 @@ export class Network extends Namespaces {
       "ip route add default via 198.19.2.2",
       ...Object.values(SERVER_ADDRESSES).map((address: string): string => `ip address add ${address}/32 dev office`),
     );
-    await this.translateAddresses("office", ["198.18.2.1"]);
+    await this.translateAddresses("office", [OFFICE_ADDRESS]);
     await this.translateFieldAddresses();
     // Linux marks a new interface as running up to a second after it is set up, and programs ignore it until then.
     for (const host of ["field", "expert"] as const) {
@@ -166,6 +168,22 @@ export class Network extends Namespaces {
         ? [`ip route replace default via ${subnet}.1 table ${linkIndex}`]
         : []),
     );
+  }
+
+  /** Connects the expert through a new interface with another public address, and removes the address of its first one. */
+  async replaceExpertInterface(): Promise<void> {
+    await this.runScript(
+      "office",
+      `ip link add name lan1 type veth peer name eth1 netns ${this.getNamespace("expert")}`,
+    );
+    await this.translateAddresses("office", [OFFICE_ADDRESS, "198.18.2.2"]);
+    await this.configureSubnet("expert", "office", "lan1", "10.2.1", 1);
+    await this.runScript("expert", "ip address flush dev eth0");
+  }
+
+  /** Gives both NATs new mappings and public addresses. The peers' sockets stay valid. */
+  async rebindBothNats(): Promise<void> {
+    await Promise.all([this.rebindNat(), this.translateAddresses("office", [`198.18.2.${1 + this.rebindCount}`])]);
   }
 
   private async configureSubnet(

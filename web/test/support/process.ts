@@ -56,6 +56,12 @@ export class NamespaceProcess {
     this.child.stdin.write(`${command}\n`);
   }
 
+  /** Returns once the program has shut down gracefully. */
+  async stop(): Promise<void> {
+    this.child.kill("SIGTERM");
+    await waitUntil("the process has exited", (): boolean => this.child.exitCode !== null);
+  }
+
   kill(): void {
     this.child.kill("SIGKILL");
   }

@@ -21,8 +21,7 @@ export class ProfileDisk {
     this.mountPoint = environment.getProfileDirectory(role);
     mkdirSync(this.mountPoint);
     execFileSync("mkfs.ext4", ["-q", "-m0", `${this.mountPoint}.image`, "2G"]);
-    const script = 'mount -o loop "$0.image" "$0"; echo $$ > "$0.pid"; exec "$@"';
-    environment.browserPrefixes.set(role, ["sh", "-ec", script, this.mountPoint]);
+    this.mountAtStart("true");
   }
 
   /** Occupies all but `freeSize` bytes. */
@@ -50,6 +49,18 @@ export class ProfileDisk {
     // mount would reuse the loop device of the stopped file system, which the kernel releases asynchronously.
     execFileSync("cp", ["--sparse=always", `${this.mountPoint}.image`, `${this.mountPoint}.copy`]);
     renameSync(`${this.mountPoint}.copy`, `${this.mountPoint}.image`);
+  }
+
+  /** Kills the browser on the full disk, so that it has free space only from its next start. */
+  async freeSpaceAfterKill(): Promise<void> {
+    this.syncFiles();
+    await this.cutPower();
+    this.mountAtStart('rm -f "$0/filler"');
+  }
+
+  private mountAtStart(preparation: string): void {
+    const script = `mount -o loop "$0.image" "$0"; ${preparation}; echo $$ > "$0.pid"; exec "$@"`;
+    this.environment.browserPrefixes.set(this.role, ["sh", "-ec", script, this.mountPoint]);
   }
 
   private getPath(name: string): string {

@@ -4,6 +4,9 @@ import type { ConnectOptions, Role, Status } from "../../src/index.js";
 import { BLANK_URL, bundlePageScript, type Environment } from "./environment.js";
 import { waitUntil } from "./process.js";
 
+/** An expression for the stored sessions of a call page. */
+export const LISTING = 'import("./index.js").then((sdk) => sdk.listStoredSessions())';
+
 /** Opens a page whose global `session` is connected. See ../pages/sdk.ts. */
 export async function connectSdkPage(
   environment: Environment,
@@ -21,8 +24,8 @@ export async function connectSdkPage(
   return page;
 }
 
-export async function waitForExpression(page: Page, expression: string): Promise<void> {
-  await waitUntil(expression, (): Promise<unknown> => page.evaluate(expression));
+export async function waitForExpression(page: Page, expression: string, timeoutMs?: number): Promise<void> {
+  await waitUntil(expression, (): Promise<unknown> => page.evaluate(expression), timeoutMs);
 }
 
 export async function waitForReason(page: Page, reason: Status["reason"]): Promise<void> {

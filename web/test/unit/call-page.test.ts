@@ -47,3 +47,21 @@ test("a file in an archive does not take the name of a directory", (): void => {
     "report/a/page.bin",
   ]);
 });
+
+test("an incoming batch counts what its sender has announced, and claims no total otherwise", (): void => {
+  const batch = new Batch();
+  batch.setUnoffered({ pending: 4, failed: 0 }, 0);
+  for (const [id, now] of [
+    ["a", 0],
+    ["b", 60_000],
+  ] as const) {
+    for (const state of ["active", "completed"] as const) batch.setEntry(buildEntry(id, state), now);
+  }
+  batch.setUnoffered({ pending: 2, failed: 0 }, 60_000);
+  assert.equal(batch.describeProgress(false), "2 files received, 4.0 MB, 2 more expected");
+  batch.setUnoffered({ pending: 0, failed: 2 }, 120_000);
+  assert.equal(batch.setUnoffered(undefined, 180_000), false);
+  assert.equal(batch.describeProgress(false), "2 of 4 files received, 4.0 MB, 2 failed");
+  batch.setEntry(buildEntry("c", "active"), 180_000);
+  assert.equal(batch.describeProgress(false), "Receiving c.jpg: 0 kB of 2.0 MB");
+});

@@ -3,8 +3,10 @@ import { test, type TestContext } from "node:test";
 import type { FrameHeader } from "../../src/engine-module.js";
 import { CaptureClock } from "../../src/media/capture-clock.js";
 import { EncoderLoad } from "../../src/media/encoder-load.js";
+import { EncoderOvershoot } from "../../src/media/encoder-overshoot.js";
 import { ResolutionSelector, type FrameSize } from "../../src/media/resolution.js";
-import { findH264CodecString, VideoReceiver } from "../../src/media/video-receiver.js";
+import { findH264CodecString } from "../../src/media/video-decoder.js";
+import { VideoReceiver } from "../../src/media/video-receiver.js";
 
 class Camera {
   now: number = 0;
@@ -57,6 +59,33 @@ test("a lasting shortage lowers the resolution, less so with a preference for sh
     assert.equal(camera.captureFrames(4000, 100_000), expectedHeight);
     assert.equal(camera.captureFrames(1000, 1_500_000), expectedHeight);
     assert.equal(camera.captureFrames(3000, 1_500_000), 720);
+  }
+});
+
+test("a narrow link gets a larger size while the encoder keeps its plans there", (): void => {
+  for (const [maxFittingHeight, minShare, maxShare] of [
+    [360, 0.95, 1],
+    [270, 0.01, 0.15],
+  ] as const) {
+    const overshoot = new EncoderOvershoot();
+    const selector = new ResolutionSelector(false, { maxPixelCount: Infinity }, overshoot);
+    const heights = Array.from({ length: 3000 }, (_: unknown, index: number): number => {
+      const { height } = selector.selectSize(100 * index, { width: 1280, height: 720 }, 155_000, index === 0);
+      overshoot.handleDeltaFrame(100 * index, 1000, height > maxFittingHeight ? 1500 : 1000);
+      return height;
+    });
+    const share = heights.filter((height: number): boolean => height === 360).length / heights.length;
+    assert.equal(heights[0], 270);
+    assert.ok(share >= minShare && share <= maxShare, `360 lines for a share of ${share}`);
+  }
+});
+
+test("an encoder whose frames are often skipped gets no larger size", (): void => {
+  const overshoot = new EncoderOvershoot();
+  for (let now = 0; now < 20_000; now += 100) {
+    overshoot.handleSkippedFrame();
+    overshoot.handleDeltaFrame(now, 1000, 1000);
+    assert.equal(overshoot.followsPlans, false);
   }
 });
 
@@ -119,6 +148,63 @@ test("a decoder that falls a second behind is replaced", async (context: TestCon
     await Promise.resolve();
   }
   assert.ok(failedAt >= 2000 && failedAt <= 2300, `the decoder was replaced after ${failedAt} ms`);
+});
+
+test("a decoder that is faster than real time works through a burst", async (context: TestContext): Promise<void> => {
+  let now = 0;
+  context.mock.method(performance, "now", (): number => now);
+  const outputs: (() => void)[] = [];
+  class QueueingDecoder {
+    readonly configure = (): void => undefined;
+    constructor(private readonly callbacks: VideoDecoderInit) {}
+    decode(chunk: VideoFrame): void {
+      outputs.push((): void => this.callbacks.output(chunk));
+    }
+  }
+  Object.assign(globalThis, { VideoDecoder: QueueingDecoder, EncodedVideoChunk: Object });
+  const engine = { frameDecoded: (): void => undefined, decodeFailed: context.mock.fn() };
+  const receiver = new VideoReceiver(
+    (): typeof engine => engine,
+    (): void => undefined,
+    (): number => 0,
+  );
+  // 60 s of video arrive in 6 s, and the decoder is half as fast as that.
+  for (; now < 6000; now += 10) {
+    const header = { capturedAt: 10_000 * now, keyframe: now === 0, codec: "vp8" } as FrameHeader;
+    receiver.decodeFrame(1, header, new Uint8Array(), 0);
+    await Promise.resolve();
+    if (now % 20 === 0) outputs.shift()?.();
+  }
+  assert.equal(engine.decodeFailed.mock.callCount(), 0);
+  assert.equal(outputs.length, 300);
+});
+
+test("a hidden frame and one that a thumbnail has overtaken are decoded but not shown", (): void => {
+  const outputs: (() => void)[] = [];
+  class QueueingDecoder {
+    readonly configure = (): void => undefined;
+    constructor(private readonly callbacks: VideoDecoderInit) {}
+    decode({ timestamp }: EncodedVideoChunk): void {
+      outputs.push((): void => this.callbacks.output({ timestamp, close: (): void => undefined } as VideoFrame));
+    }
+  }
+  Object.assign(globalThis, { VideoDecoder: QueueingDecoder, EncodedVideoChunk: Object });
+  const [shownTimes, hiddenTimes]: [number[], number[]] = [[], []];
+  const engine = {
+    frameDecoded: (_: number, { capturedAt }: FrameHeader): void => void hiddenTimes.push(capturedAt),
+    decodeFailed: (): never => assert.fail("no frame is lost"),
+  };
+  const receiver = new VideoReceiver(
+    (): typeof engine => engine,
+    ({ timestamp }: VideoFrame): void => void shownTimes.push(timestamp),
+    (): number => 0,
+  );
+  const header = { keyframe: true, codec: "vp8" } as FrameHeader;
+  for (const frame of [{ capturedAt: 1 }, { capturedAt: 5, thumbnail: true }, { capturedAt: 2, hidden: true }]) {
+    receiver.decodeFrame(1, { ...header, ...frame }, new Uint8Array(), 0);
+  }
+  for (const index of [1, 0, 2]) outputs[index]?.();
+  assert.deepEqual([shownTimes, hiddenTimes], [[5], [1, 2]]);
 });
 
 /** Frames arrive every 100 ms, except from 500 to 1,400 ms, and their sound plays 400 ms later. */

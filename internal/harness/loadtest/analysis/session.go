@@ -32,6 +32,9 @@ var Roles = [...]wire.Role{wire.Role_FIELD, wire.Role_EXPERT}
 type Session struct {
 	*history.Session
 	Run *history.Run
+	// Legs is nil outside a group call. Participant is the index of this leg in it.
+	Legs        []*Session
+	Participant int
 
 	// Instances has the same indexes as Roles.
 	Instances []Instance
@@ -69,8 +72,12 @@ type Instance struct {
 // Analyze fails only if a recorded signaling message does not decode.
 func Analyze(run *history.Run, recorded *history.Session) (*Session, error) {
 	s := &Session{Session: recorded, Run: run}
+	return s, s.deriveTerms()
+}
+
+func (s *Session) deriveTerms() error {
 	if err := s.decodeSignaling(); err != nil {
-		return nil, fmt.Errorf("session %q: %w", recorded.ID, err)
+		return fmt.Errorf("session %q: %w", s.ID, err)
 	}
 	s.deriveAttempts()
 	s.deriveInstances()
@@ -78,7 +85,7 @@ func Analyze(run *history.Run, recorded *history.Session) (*Session, error) {
 	s.FreshFrames, s.UnmeasuredFreshFrames = s.selectFreshFrames(s.Decodes), s.selectFreshFrames(s.UnmeasuredDecodes)
 	s.deriveStalls()
 	s.deriveFiles()
-	return s, nil
+	return nil
 }
 
 // FormatInstance names an instance by its role and its number within the role, as in "field#2".
@@ -88,6 +95,9 @@ func (s *Session) FormatInstance(instance int) string {
 		if role == s.Roles[instance] {
 			number++
 		}
+	}
+	if s.IsSFU(s.Roles[instance]) {
+		return fmt.Sprintf("sfu#%d", number)
 	}
 	return fmt.Sprintf("%s#%d", strings.ToLower(s.Roles[instance].String()), number)
 }
@@ -103,10 +113,12 @@ func (s *Session) FindRoute(instant time.Duration) oracle.Connection {
 
 // GetJoinTime returns when the first peer started, or the end of the run if none did.
 func (s *Session) GetJoinTime() time.Duration {
-	if len(s.Instances) == 0 {
-		return s.Run.Duration
+	for _, instance := range s.Instances {
+		if !s.IsSFU(instance.Role) {
+			return instance.Measured.Start
+		}
 	}
-	return s.Instances[0].Measured.Start
+	return s.Run.Duration
 }
 
 // FindStatusTimes returns when a measured instance reported status.
@@ -174,11 +186,16 @@ func (s *Session) deriveAvailability() {
 	}
 	var mediaFailures Times
 	for _, role := range Roles {
-		s.Connected = s.Connected.Intersect(s.findRunningTimes(role))
+		device := s.getDeviceRecords(role)
+		s.Connected = s.Connected.Intersect(device.findRunningTimes(role))
 		s.Enabled = s.Enabled.
-			Subtract(s.FindChoiceTimes(role, scenario.PauseVideo, scenario.ResumeVideo, 0)).
-			Subtract(s.FindChoiceTimes(role, scenario.Leave, "", 0))
-		mediaFailures = mediaFailures.Union(s.findMediaFailures(role))
+			Subtract(device.FindChoiceTimes(role, scenario.PauseVideo, scenario.ResumeVideo, 0)).
+			Subtract(device.FindImposedTimes(role, scenario.PauseVideo, scenario.ResumeVideo)).
+			Subtract(device.FindChoiceTimes(role, scenario.Leave, "", 0))
+		mediaFailures = mediaFailures.Union(device.findMediaFailures(role))
+	}
+	if s.RemovedAt != nil {
+		s.Enabled = s.Enabled.Clip(-clock.Never, *s.RemovedAt)
 	}
 	s.Usable = s.Connected.Intersect(s.Enabled).Subtract(mediaFailures)
 }

@@ -3,7 +3,8 @@
 //
 // The slowest worker decides whether a run is valid. Sessions differ in cost by a factor of 20 and
 // machines in speed by a factor of 2, so a site is assigned only shortly before it joins, when the
-// sessions that already run have shown each worker's speed.
+// sessions that already run have shown each worker's speed. That speed includes waiting for a CPU and pauses, so a
+// machine that other programs or its hypervisor slow down gets fewer sites, or none.
 package balance
 
 import (
@@ -19,6 +20,8 @@ const (
 	sampleDecay = 0.9
 	// priorCost of samples at the workers' mean speed is added to each worker's own, which are noisy at first.
 	priorCost = 0.3
+	// A sample's longest lag is normal up to toleratedLag. Each coreLag beyond it counts as a busy core, up to one.
+	toleratedLag, coreLag = 25 * time.Millisecond, 100 * time.Millisecond
 )
 
 // Balancer holds the assignments so far. Instants count from the first join.
@@ -40,7 +43,7 @@ type site struct {
 type worker struct {
 	sessions []int
 	cost     float64
-	// measuredSum and estimatedSum are decaying sums of the cores that it used, and was expected to use.
+	// measuredSum and estimatedSum are decaying sums of the cores that it needed, and was expected to need.
 	measuredSum, estimatedSum float64
 }
 
@@ -50,9 +53,10 @@ func New(plan *scenario.Plan, costs []Cost, workerCount int) *Balancer {
 		plan: plan, costs: costs, joinTimes: make([]time.Duration, len(costs)), workers: make([]worker, workerCount),
 	}
 	var lastJoinAt time.Duration
-	for rank, index := range plan.ListInitialSessions() {
+	rank := 0
+	for _, index := range plan.ListInitialSessions() {
 		lastJoinAt = time.Duration(float64(rank) / plan.Cluster.AdmissionPerSecond * float64(time.Second))
-		b.joinTimes[index] = lastJoinAt
+		b.joinTimes[index], rank = lastJoinAt, rank+plan.CountLegs(index)
 	}
 	for _, planned := range plan.Sites {
 		added := site{sessions: planned.Sessions, neededAt: lastJoinAt}
@@ -73,17 +77,27 @@ func (b *Balancer) GetJoinTime(session int) time.Duration { return b.joinTimes[s
 // ListSessions returns the sessions assigned to a worker so far.
 func (b *Balancer) ListSessions(workerIndex int) []int { return b.workers[workerIndex].sessions }
 
-// RecordUsage takes the cores that each worker used around instant.
-func (b *Balancer) RecordUsage(instant time.Duration, coresByWorker []float64) {
-	for workerIndex, cores := range coresByWorker {
-		w, estimate := &b.workers[workerIndex], workerCost
-		for _, index := range w.sessions {
-			if b.plan.Sessions[index].Initial && b.joinTimes[index] <= instant {
-				estimate += b.costs[index].Joined
-			}
+// Load is what one worker experienced during a sample.
+type Load struct {
+	// Cores is the CPU that it used, and RunQueueCores the mean number of its threads that waited for one.
+	Cores, RunQueueCores float64
+	// StolenShare is the part of its machine's CPU time in which the hypervisor ran something else.
+	StolenShare float64
+	// Lag is the longest delay of one of its timers.
+	Lag time.Duration
+}
+
+// RecordLoad takes the load of a worker around instant.
+func (b *Balancer) RecordLoad(workerIndex int, instant time.Duration, load Load) {
+	w, estimate := &b.workers[workerIndex], workerCost
+	for _, index := range w.sessions {
+		if b.plan.Sessions[index].Initial && b.joinTimes[index] <= instant {
+			estimate += b.costs[index].Joined
 		}
-		w.measuredSum, w.estimatedSum = sampleDecay*w.measuredSum+cores, sampleDecay*w.estimatedSum+estimate
 	}
+	cores := load.Cores + load.RunQueueCores + load.StolenShare +
+		min(1, float64(max(0, load.Lag-toleratedLag))/float64(coreLag))
+	w.measuredSum, w.estimatedSum = sampleDecay*w.measuredSum+cores, sampleDecay*w.estimatedSum+estimate
 }
 
 // listSlowdowns returns the CPU time that each worker needs for equal work, relative to the mean.

@@ -24,7 +24,8 @@ func loadPlan(t *testing.T, name string, scale float64) (*scenario.Plan, []Cost)
 }
 
 // runJoins assigns all sites to workers with the given slowdowns, and returns the load of each after time 0.
-func runJoins(t *testing.T, plan *scenario.Plan, costs []Cost, slowdowns []float64) []float64 {
+// The first workers also have the loads of disturbances, with a run queue in proportion to their cores.
+func runJoins(t *testing.T, plan *scenario.Plan, costs []Cost, slowdowns []float64, disturbances ...Load) []float64 {
 	balancer, random := New(plan, costs, len(slowdowns)), rand.New(rand.NewPCG(1, 1))
 	listLoads := func(getCost func(session int) float64) (loads []float64) {
 		for workerIndex, slowdown := range slowdowns {
@@ -54,10 +55,14 @@ func runJoins(t *testing.T, plan *scenario.Plan, costs []Cost, slowdowns []float
 			}
 			return costs[session].Joined
 		})
-		for index := range usage {
-			usage[index] *= 0.8 + 0.4*random.Float64()
+		for index, cores := range usage {
+			load := Load{Cores: cores * (0.8 + 0.4*random.Float64())}
+			if index < len(disturbances) {
+				load.RunQueueCores = cores * disturbances[index].RunQueueCores
+				load.StolenShare, load.Lag = disturbances[index].StolenShare, disturbances[index].Lag
+			}
+			balancer.RecordLoad(index, now, load)
 		}
-		balancer.RecordUsage(now, usage)
 	}
 	require.Len(t, workerBySite, len(plan.Sites))
 	require.Len(t, plan.Sessions, assignedCount)
@@ -68,6 +73,17 @@ func TestWorkersOfDifferentSpeedsGetEqualLoads(t *testing.T) {
 	plan, costs := loadPlan(t, "regional-flap-two-uplinks", 0.1)
 	loads := runJoins(t, plan, costs, slices.Repeat([]float64{1, 1, 1.4, 2}, 10))
 	require.Less(t, slices.Max(loads), 1.25*slices.Min(loads))
+}
+
+func TestWorkersThatWaitForACPUOrPauseGetFewerSessions(t *testing.T) {
+	plan, costs := loadPlan(t, "regional-flap-two-uplinks", 0.1)
+	loads := runJoins(t, plan, costs, slices.Repeat([]float64{1}, 40),
+		Load{RunQueueCores: 1}, Load{Lag: 200 * time.Millisecond}, Load{StolenShare: 0.4})
+	undisturbed := loads[3:]
+	require.Less(t, loads[0], 0.6*slices.Min(undisturbed))
+	require.Less(t, loads[1], 0.3*slices.Min(undisturbed))
+	require.Less(t, loads[2], 0.6*slices.Min(undisturbed))
+	require.Less(t, slices.Max(undisturbed), 1.25*slices.Min(undisturbed))
 }
 
 func TestSessionsThatJoinAfterTimeZeroAreAssigned(t *testing.T) {

@@ -47,6 +47,8 @@ func EstimateCosts(plan *scenario.Plan, usesWebRTC func(session int) bool) []Cos
 			if usesWebRTC(index) {
 				cost, fileCost = cost+webRTCCost*videoKbps, webRTCCost
 			}
+			// With its standby leg, each device of a group call costs about as much as two peers.
+			cost *= float64(plan.CountLegs(index))
 			costs[index] = Cost{Joined: cost, Running: cost}
 			if plan.Sessions[index].SendsFiles {
 				costs[index].Running += fileCost * (capacityKbps - sessionCount*videoKbps) / senderCount

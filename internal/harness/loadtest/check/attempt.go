@@ -128,7 +128,7 @@ func (c *checker) findAttempt(epoch wire.Epoch) analysis.Attempt {
 	return c.Attempts[index]
 }
 
-// checkPathOpens requires each path that a peer opens to be granted, and opened once.
+// checkPathOpens requires each path that a peer opens to be granted or from a ticket, and opened once.
 func (c *checker) checkPathOpens() {
 	type pathKey struct {
 		instance int
@@ -145,7 +145,7 @@ func (c *checker) checkPathOpens() {
 				c.FormatInstance(event.Instance), event.Path, formatInstant(first))
 		}
 		openedAt[key] = event.At
-		if !slices.ContainsFunc(c.Updates, func(update analysis.Update) bool {
+		if !event.Path.IsFromTicket() && !slices.ContainsFunc(c.Updates, func(update analysis.Update) bool {
 			return update.At <= event.At && update.Grant.FindPath(event.Path) != nil
 		}) {
 			c.reportf(event.At, "%s opened path %d, which no grant had listed", c.FormatInstance(event.Instance), event.Path)

@@ -208,6 +208,18 @@ func TestSideEffects(t *testing.T) {
 		{"path opened without a grant", "no grant had listed", func(b *builder) {
 			b.AddEvent(5, field, history.PathOpened, 2)
 		}},
+		{"ticket path of both peers", "", func(b *builder) {
+			pushGrant(b, 4, historytest.NewGrant(1, rejoin, recovered))
+			b.AddEvent(5, expert, history.PathOpened, wire.FirstTicketPathID)
+			b.AddEvent(6, field, history.PathOpened, wire.FirstTicketPathID)
+		}},
+		{"ticket path without its expert", "no expert had opened", func(b *builder) {
+			pushGrant(b, 4, historytest.NewGrant(1, rejoin, recovered))
+			b.AddEvent(6, field, history.PathOpened, wire.FirstTicketPathID)
+		}},
+		{"ticket path of an instance that is not admitted", "before any grant", func(b *builder) {
+			b.AddEvent(29.9, b.StartInstance(29.8, wire.Role_EXPERT), history.PathOpened, wire.FirstTicketPathID)
+		}},
 	})
 }
 

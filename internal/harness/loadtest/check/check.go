@@ -22,20 +22,24 @@ type Invariant struct {
 
 // Invariants lists the invariants by ID.
 var Invariants = []Invariant{
-	{1, "saved ranges are durable, committed and stay saved", []func(*checker){(*checker).checkSavedRanges}},
+	{1, "saved ranges are durable, committed and stay saved", []func(*checker){(*checker).checkSavedRanges, (*checker).checkUploadsAreKept}},
 	{2, "a transfer ends byte-identical or explicitly failed, with one writer", []func(*checker){
 		(*checker).checkTransfers, (*checker).checkSegmentOwners,
 	}},
 	{3, "one attempt, one side effect, one outcome; older epochs are rejected", []func(*checker){
 		(*checker).checkGrants, (*checker).checkOutcomes, (*checker).checkPathOpens, (*checker).checkFencing,
-		(*checker).checkLinearizability,
+		(*checker).checkLinearizability, (*checker).checkTicketPaths,
 	}},
 	{4, "recovered only on fresh evidence under the attempt's epoch", []func(*checker){(*checker).checkRecoveryEvidence}},
-	{5, "not healthy 2 s into a stall, degraded after 15 s", []func(*checker){(*checker).checkStallStatuses}},
+	{5, "not healthy 2 s into a stall, degraded after 15 s", []func(*checker){
+		(*checker).checkStallStatuses, (*checker).checkRecordedFreezes,
+	}},
 	{6, "a join or rejoin is granted, queued or refused with a retry-after",
 		[]func(*checker){(*checker).checkJoinReplies}},
 	{7, "only a user action reverses a user action", []func(*checker){
 		(*checker).checkSettings, (*checker).checkPausedVideo, (*checker).checkLeave, (*checker).checkTransferChoices,
+		(*checker).checkImposedStops, (*checker).checkMutedSpeech,
+		(*checker).checkForwardedMedia, (*checker).checkForwardedPause, (*checker).checkRemoval,
 	}},
 }
 

@@ -21,10 +21,11 @@ type epochUse struct {
 func (c *checker) checkFencing() {
 	c.checkFrameEpochs()
 	for instance := range c.Instances {
+		sessionDecodes := slices.DeleteFunc(c.listDecodes(instance, observationDelay), func(use epochUse) bool { return c.hasSwitched(use.latest) })
 		// The one frame that is inside the decoder when a new epoch is adopted is
 		// decoded just after it. Among themselves, decodes get no such allowance.
 		for _, uses := range [][]epochUse{
-			append(c.listSends(instance), c.listDecodes(instance, observationDelay)...), c.listDecodes(instance, 0),
+			append(c.listSends(instance), sessionDecodes...), c.listDecodes(instance, 0),
 		} {
 			if older, newer, found := findEpochRegression(uses); found {
 				c.reportf(older.latest, "%s %s under epoch %d after it %s under epoch %d at %s",
@@ -34,9 +35,12 @@ func (c *checker) checkFencing() {
 		}
 	}
 	for _, file := range c.Files {
-		if older, newer, found := findEpochRegression(listStoreUses(file)); found {
-			c.reportf(older.latest, "transfer %d: the store accepted %q under epoch %d after %q under epoch %d at %s",
-				file.Transfer, older.action, older.epoch, newer.action, newer.epoch, formatInstant(newer.latest))
+		for _, uses := range c.groupStoreUses(file) {
+			if older, newer, found := findEpochRegression(uses); found {
+				c.reportf(older.latest, "transfer %d: the store accepted %q under epoch %d after %q under epoch %d at %s",
+					file.Transfer, older.action, older.epoch, newer.action, newer.epoch, formatInstant(newer.latest))
+				break
+			}
 		}
 	}
 }
@@ -55,6 +59,9 @@ func (c *checker) checkFrameEpochs() {
 	}
 	for _, frame := range c.Decodes {
 		arrivedAt, hasArrived := firstArrivals[frame.GetEpoch()]
+		if c.hasSwitched(frame.GetDecodeTime()) {
+			return
+		}
 		if !hasArrived || arrivedAt > frame.GetDecodeTime()+frameTimeError {
 			c.reportf(frame.GetDecodeTime(), "a frame was decoded under epoch %d before any video of that epoch arrived",
 				frame.GetEpoch())
@@ -117,16 +124,20 @@ func (c *checker) findEarliestArrival(instance int, frame history.DecodedFrame, 
 	return earliest
 }
 
-func listStoreUses(file *analysis.File) []epochUse {
-	var uses []epochUse
+// groupStoreUses returns the uses that one fence orders: those of all instances without the buffered ones, and all those of each instance.
+func (c *checker) groupStoreUses(file *analysis.File) [][]epochUse {
+	var shared []epochUse
+	byInstance := make([][]epochUse, len(c.Instances))
 	for _, operation := range file.Operations {
-		if operation.Epoch != 0 {
-			uses = append(uses, epochUse{
-				operation.At - operation.Elapsed, operation.At, operation.Epoch, string(operation.Kind),
-			})
+		if operation.Epoch == 0 {
+			continue
+		}
+		use := epochUse{operation.At - operation.Elapsed, operation.At, operation.Epoch, string(operation.Kind)}
+		if byInstance[operation.Instance] = append(byInstance[operation.Instance], use); !c.isBuffered(operation) {
+			shared = append(shared, use)
 		}
 	}
-	return uses
+	return append([][]epochUse{shared}, byInstance...)
 }
 
 // findEpochRegression returns the first use that certainly follows a use of a newer epoch.

@@ -26,10 +26,10 @@ func (c *checker) checkRecoveryEvidence() {
 		if attempt.Outcome != wire.Outcome_RECOVERED || c.hasFreshFrame(attempt.Epoch, attempt.EndSeenAt) {
 			continue
 		}
-		if c.requiresFrame(attempt) {
+		if c.requiresFrame(attempt) && !c.hasSwitched(attempt.EndSeenAt) {
 			c.reportf(attempt.EndSeenAt, "epoch %d (%v for %v) is recovered, but no fresh frame was decoded under it",
 				attempt.Epoch, attempt.Step, attempt.Reason)
-		} else if !c.hasAcknowledgement(attempt.Epoch, attempt.EndSeenAt) {
+		} else if !c.hasAcknowledgement(attempt.Epoch, attempt.EndSeenAt) && !c.hasSentToSFU(attempt.Epoch, attempt.EndSeenAt) {
 			c.reportf(attempt.EndSeenAt, "epoch %d (%v) is recovered, but no fresh frame or acknowledgement arrived under it",
 				attempt.Epoch, attempt.Step)
 		}
@@ -37,8 +37,8 @@ func (c *checker) checkRecoveryEvidence() {
 	isStalled := make([]bool, len(c.Instances))
 	for _, report := range c.Statuses {
 		status, epoch := report.Value.Status, report.Value.Epoch
-		if isStalled[report.Instance] && status == wire.Status_HEALTHY && !c.hasFreshFrame(epoch, report.At) &&
-			!c.hasAcknowledgement(epoch, report.At) {
+		if isStalled[report.Instance] && status == wire.Status_HEALTHY && !c.hasSwitched(report.At) && !c.hasFreshFrame(epoch, report.At) &&
+			!c.hasAcknowledgement(epoch, report.At) && (!c.IsSFU(c.Roles[report.Instance]) || !c.hasSentToSFU(epoch, report.At)) {
 			c.reportf(report.At, "%s is healthy again under epoch %d, but no fresh frame or acknowledgement arrived under it",
 				c.FormatInstance(report.Instance), epoch)
 		}
@@ -71,6 +71,14 @@ func (c *checker) hasAcknowledgement(epoch wire.Epoch, deadline time.Duration) b
 	})
 }
 
+// hasSentToSFU reports whether a packet of epoch may have been evidence at an SFU, whose decodes are never recorded, and its arrivals
+// only in the simulation.
+func (c *checker) hasSentToSFU(epoch wire.Epoch, deadline time.Duration) bool {
+	return c.Legs != nil && slices.ContainsFunc(c.Traffic, func(traffic history.Traffic) bool {
+		return traffic.Sent && traffic.Epoch == epoch && traffic.At <= deadline && (c.HasUnrecordedEnd() || traffic.Kind == history.Frames && !c.IsViewer())
+	})
+}
+
 // findRemotePauseTimes returns when an instance believes that the other user has
 // paused video. A resume binds it only later; invariant 7 limits that delay.
 func (c *checker) findRemotePauseTimes(instance int) analysis.Times {
@@ -98,6 +106,9 @@ func (c *checker) checkStallStatuses() {
 		return
 	}
 	for index, instance := range c.Instances {
+		if c.IsSFU(instance.Role) {
+			continue
+		}
 		healthy, degraded := c.FindStatusTimes(index, wire.Status_HEALTHY), c.FindStatusTimes(index, wire.Status_DEGRADED)
 		informed := instance.Running.Subtract(c.findRemotePauseTimes(index)).Subtract(c.findLostResumeTimes(index))
 		if instance.Role == wire.Role_FIELD {

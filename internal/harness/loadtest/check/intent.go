@@ -33,6 +33,7 @@ var allTimes = interval.New(-clock.Never, clock.Never)
 // findBindingTimes returns when the peer of a role must treat a choice as on, and as off.
 func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analysis.Times) {
 	on = c.FindChoiceTimes(chosen.user, chosen.set, chosen.unset, chosen.transfer)
+	imposed := c.FindImposedTimes(chosen.user, chosen.set, chosen.unset)
 	var transitions []analysis.Period
 	var mayBeLost analysis.Times
 	for _, action := range c.Actions {
@@ -42,7 +43,7 @@ func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analy
 		}
 		// Repeating the current choice changes nothing, so it starts no new deadline.
 		start := action.At - action.Elapsed
-		if on.Contains(start-1) != (action.Kind == chosen.set) || mayBeLost.Contains(start) {
+		if on.Contains(start-1) != (action.Kind == chosen.set) || mayBeLost.Contains(start) || imposed.Contains(start-1) {
 			transitions = append(transitions, analysis.Period{Start: start, End: c.findBindingDeadline(action, role)})
 		}
 		mayBeLost = mayBeLost.Clip(-clock.Never, start)
@@ -59,7 +60,7 @@ func (c *checker) findBindingTimes(chosen choice, role wire.Role) (on, off analy
 		}
 	}
 	undecided := interval.Merge(transitions).Union(mayBeLost)
-	return on.Subtract(undecided), allTimes.Subtract(on).Subtract(undecided)
+	return on.Subtract(undecided), allTimes.Subtract(on).Subtract(undecided).Subtract(imposed)
 }
 
 func (c *checker) hasSentPayload(instance int, deadline time.Duration) bool {
@@ -74,7 +75,12 @@ func (c *checker) findBindingDeadline(action history.Action, role wire.Role) tim
 	if acting := c.Instances[action.Instance]; acting.Role == role {
 		counted, delay = acting.Running.Union(interval.New(acting.Measured.End, clock.Never)), observationDelay
 	}
-	if bound := counted.Clip(action.At, clock.Never).DropFirst(delay); len(bound) > 0 {
+	return findDeadline(counted, action.At, delay)
+}
+
+// findDeadline returns when delay of the counted times has passed since start, or clock.Never.
+func findDeadline(counted analysis.Times, start, delay time.Duration) time.Duration {
+	if bound := counted.Clip(start, clock.Never).DropFirst(delay); len(bound) > 0 {
 		return bound[0].Start
 	}
 	return clock.Never
@@ -102,6 +108,40 @@ func (c *checker) countStores(role wire.Role) int {
 	return len(storeIDs)
 }
 
+// checkImposedStops requires that a user with one store, which has stored every action, never has to unmute or resume after a restart.
+func (c *checker) checkImposedStops() {
+	for instance, role := range c.Roles {
+		isUnstored := func(action history.Action) bool { return action.Unstored && c.Roles[action.Instance] == role }
+		if c.countStores(role) <= 1 && !slices.ContainsFunc(c.Actions, isUnstored) {
+			isImposed := func(s history.Settings) bool { return s.IsMuteImposed || s.IsPauseImposed }
+			c.reportTimesf(instance, c.findSettingTimes(instance, isImposed), "mutes or pauses by itself on an intact store")
+		}
+	}
+}
+
+// checkMutedSpeech requires that no word is heard whose speaker had muted. An instance that a newer one has
+// followed cannot know of a later mute, so with several instances only the newest one's words count.
+func (c *checker) checkMutedSpeech() {
+	if c.Legs != nil {
+		return // See checkForwardedMedia.
+	}
+	for _, role := range analysis.Roles {
+		muted, _ := c.findBindingTimes(choice{role, scenario.Mute, scenario.Unmute, 0}, role)
+		first := slices.Index(c.Roles, role)
+		isSoleInstance := !slices.Contains(c.Roles[first+1:], role)
+		for _, heard := range c.HeardWords {
+			capturedAt := heard.GetCaptureTime()
+			if heard.GetSpeaker() == role && muted.Contains(capturedAt) && (isSoleInstance ||
+				slices.ContainsFunc(c.SpokenWords, func(spoken history.Word) bool {
+					return spoken.GetSpeaker() == role && spoken.GetCaptureTime() == capturedAt
+				})) {
+				c.reportTimesf(first, interval.New(capturedAt, capturedAt+1), "has a user who is heard although muted")
+				break
+			}
+		}
+	}
+}
+
 func (c *checker) checkSettings() {
 	for instance, role := range c.Roles {
 		for chosen, isOn := range map[choice]func(history.Settings) bool{
@@ -112,15 +152,14 @@ func (c *checker) checkSettings() {
 				0}: func(s history.Settings) bool { return s.RemoteVideoPaused },
 			{role.Other(), scenario.Mute, scenario.Unmute, 0}: func(s history.Settings) bool { return s.RemoteMuted },
 		} {
+			if c.IsSFU(role) || c.IsSFU(chosen.user) {
+				continue // The SFU derives its choices from the other legs.
+			}
 			on, off := c.findBindingTimes(chosen, role)
 			if chosen.user != role {
 				// An instance whose session has ended receives no more choices.
 				ended := c.FindStatusTimes(instance, wire.Status_ENDED)
 				on, off = on.Subtract(ended), off.Subtract(ended)
-			}
-			if c.countStores(chosen.user) > 1 {
-				// A leave on a second device mutes and pauses the first until the registry has it.
-				off = off.Subtract(c.FindChoiceTimes(chosen.user, scenario.Leave, "", 0))
 			}
 			isOff := func(settings history.Settings) bool { return !isOn(settings) }
 			c.reportTimesf(instance, c.findSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user",
@@ -133,8 +172,10 @@ func (c *checker) checkSettings() {
 
 func (c *checker) checkPausedVideo() {
 	for _, user := range analysis.Roles {
-		paused, _ := c.findBindingTimes(choice{user, scenario.PauseVideo, scenario.ResumeVideo, 0}, wire.Role_FIELD)
-		c.checkNothingSent(history.Flow{Kind: history.Frames}, paused, "the "+user.String()+" user has paused video")
+		for _, sender := range analysis.Roles {
+			paused, _ := c.findBindingTimes(choice{user, scenario.PauseVideo, scenario.ResumeVideo, 0}, sender)
+			c.checkNothingSent(sender, history.Flow{Kind: history.Frames}, paused, "the "+user.String()+" user has paused video")
+		}
 	}
 }
 
@@ -145,9 +186,11 @@ func (c *checker) findLeaveBinding(role wire.Role) analysis.Times {
 }
 
 func (c *checker) checkLeave() {
-	c.checkNothingSent(history.Flow{Kind: history.Frames}, c.findLeaveBinding(wire.Role_FIELD), "a user has left")
+	for _, sender := range analysis.Roles {
+		c.checkNothingSent(sender, history.Flow{Kind: history.Frames}, c.findLeaveBinding(sender), "a user has left")
+	}
 	for index, instance := range c.Instances {
-		left := c.findLeaveBinding(instance.Role).Intersect(instance.Running)
+		left := c.findLeaveBinding(instance.Role).Intersect(instance.Running).Subtract(c.findUploadTimes())
 		for _, status := range []wire.Status{
 			wire.Status_HEALTHY, wire.Status_RECOVERING, wire.Status_DEGRADED, wire.Status_PAUSED,
 		} {
@@ -160,9 +203,11 @@ func (c *checker) checkTransferChoices() {
 	for _, file := range c.Files {
 		segments := history.Flow{Kind: history.Segments, Transfer: file.Transfer}
 		paused, _, cancelled := c.findTransferBindings(file, file.Sender)
-		c.checkNothingSent(segments, paused.Union(cancelled),
-			fmt.Sprintf("a user has paused or cancelled transfer %d", file.Transfer))
-		c.checkNothingSent(segments, c.findLeaveBinding(file.Sender), "a user has left")
+		left := c.findLeaveBinding(file.Sender).Subtract(c.findUploadTimes())
+		for _, sender := range analysis.Roles {
+			c.checkNothingSent(sender, segments, paused.Union(cancelled), fmt.Sprintf("a user has paused or cancelled transfer %d", file.Transfer))
+			c.checkNothingSent(sender, segments, left, "a user has left")
+		}
 		for instance := range c.Instances {
 			c.checkTransferReports(file, instance)
 		}
@@ -209,13 +254,13 @@ func (c *checker) checkTransferReports(file *analysis.File, index int) {
 }
 
 // checkNothingSent reports the first packet with flow's kind and transfer that a measured instance
-// sent at a forbidden time.
-func (c *checker) checkNothingSent(flow history.Flow, forbidden analysis.Times, cause string) {
+// of sender sent at a forbidden time.
+func (c *checker) checkNothingSent(sender wire.Role, flow history.Flow, forbidden analysis.Times, cause string) {
 	if len(forbidden) == 0 {
 		return
 	}
 	for _, traffic := range c.Traffic {
-		if !traffic.Sent || traffic.Kind != flow.Kind || traffic.Transfer != flow.Transfer {
+		if !traffic.Sent || traffic.Kind != flow.Kind || traffic.Transfer != flow.Transfer || c.Instances[traffic.Instance].Role != sender {
 			continue
 		}
 		end := traffic.At + traffic.Length + 1

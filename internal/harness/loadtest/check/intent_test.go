@@ -50,6 +50,23 @@ func TestSettings(t *testing.T) {
 			pauseVideo(b, 10, 10.1)
 			b.AddSettings(20, field, history.Settings{LocalVideoPaused: true})
 		}},
+		{"imposed mute on another device", "", func(b *builder) {
+			for _, storeID := range []string{"tablet", "phone"} {
+				b.AddSent(0, field, &wire.ClientMessage{Hello: &wire.Hello{Instance: &wire.Instance{StoreId: storeID}}})
+			}
+			b.AddSettings(20, field, history.Settings{LocalMuted: true, IsMuteImposed: true})
+		}},
+		{"imposed mute on the only store", "by itself on an intact store", func(b *builder) {
+			b.AddSettings(20, field, history.Settings{LocalMuted: true, IsMuteImposed: true})
+		}},
+		{"word before a mute", "", func(b *builder) {
+			muteField(b, 11)
+			b.HeardWords = []history.Word{{int32(wire.Role_FIELD), 9900, 10_500}}
+		}},
+		{"word during a mute", "heard although muted", func(b *builder) {
+			muteField(b, 11)
+			b.HeardWords = []history.Word{{int32(wire.Role_FIELD), 10_200, 10_500}}
+		}},
 		{"frames around a pause", "", func(b *builder) {
 			pauseVideo(b, 50, 50.1)
 			sendFromField(b, history.Frames, 0, 5)
@@ -84,6 +101,10 @@ func TestTransferChoices(t *testing.T) {
 		{"data during a pause", "sends segments", func(b *builder) {
 			pauseAtReceiver(b)
 			sendFromField(b, history.Segments, 50, 51)
+		}},
+		{"data from the receiver during a pause", "sends segments", func(b *builder) {
+			pauseAtReceiver(b)
+			b.AddTraffic(50, 51, expert, history.Flow{Sent: true, Epoch: 1, Kind: history.Segments, Transfer: historytest.Transfer})
 		}},
 		{"pause not shown", "running although a user has paused it", func(b *builder) {
 			pauseAtReceiver(b)

@@ -14,6 +14,9 @@ import (
 const maxSearchStepCount = 10_000_000
 
 func (c *checker) checkLinearizability() {
+	if c.HasUnrecordedEnd() {
+		return
+	}
 	operations := reduceOperations(slices.Concat(c.listRequestOperations(), c.listUpdateOperations()))
 	switch result, info := searchLinearization(operations, maxSearchStepCount); result {
 	case porcupine.Unknown:

@@ -24,7 +24,9 @@ type savedRecord struct {
 func (c *checker) checkSavedRanges() {
 	for _, file := range c.Files {
 		records := listSavedRecords(file)
-		c.checkDurableBeforeSaved(file, records)
+		if !c.HasUnrecordedEnd() {
+			c.checkDurableBeforeSaved(file, records)
+		}
 		c.checkReportedBytes(file, records)
 		c.checkStoreKeepsSaved(file, records)
 		c.checkRegistryKeepsSaved(file, records)

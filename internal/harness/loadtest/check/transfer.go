@@ -79,7 +79,7 @@ func (c *checker) checkContent(file *analysis.File, digests []history.Digest) {
 		switch {
 		case report.State != wire.TransferState_TRANSFER_COMPLETED:
 			continue
-		case report.At < publishedAt:
+		case report.At < publishedAt && !c.HasUnrecordedEnd():
 			problem = "the receiver has not published the file"
 		case received < 0 && c.Roles[report.Instance] != file.Sender && report.At <= c.Run.Duration:
 			problem = "the history has no digest of the received file"
@@ -131,7 +131,8 @@ func (c *checker) checkSingleWriter(file *analysis.File) {
 	openedAt := slices.Repeat([]time.Duration{clock.Never}, len(c.Instances))
 	for _, operation := range file.Operations {
 		openedAt[operation.Instance] = min(openedAt[operation.Instance], operation.At)
-		if operation.Kind == history.FileOpened || operation.Kind == history.FileSynced {
+		isFlush := operation.Kind == history.FileSynced && !c.IsSFU(c.Roles[operation.Instance])
+		if operation.Kind == history.FileOpened || isFlush || c.isBuffered(operation) {
 			continue
 		}
 		for newer := operation.Instance + 1; newer < len(openedAt); newer++ {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
 )
 
 // namespace tracks the names on a disk. As on ext4 and XFS, changes to names become
@@ -153,6 +155,14 @@ func (m mount) Rename(oldPath, newPath string) error {
 
 func (m mount) RenameExclusive(oldPath, newPath string) error {
 	return m.applyRename(oldPath, newPath, m.disk.host.RenameExclusive)
+}
+
+func (m mount) RenameWithWhiteout(oldPath, newPath string) error {
+	renamer, isRenamer := filesystem.FileSystem(m.disk.host).(filesystem.WhiteoutRenamer)
+	if !isRenamer {
+		return errors.ErrUnsupported
+	}
+	return m.applyRename(oldPath, newPath, renamer.RenameWithWhiteout)
 }
 
 func (m mount) applyRename(oldPath, newPath string, rename func(oldPath, newPath string) error) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -57,7 +58,12 @@ func (s observedSession) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wi
 
 // bindTransfer is called whenever path may have become the name of another file.
 func (d *Disk) bindTransfer(path string) {
-	if incoming := d.transfers[filepath.Base(path)]; incoming != nil {
+	incoming := d.transfers[filepath.Base(path)]
+	if incoming == nil {
+		return
+	}
+	// A whiteout is no file, so the transfer stays with the one that was published.
+	if status, err := os.Lstat(path); err != nil || !filesystem.IsWhiteout(status.Mode()) {
 		incoming.inode = d.inodes[path]
 	}
 }

@@ -101,7 +101,7 @@ func (r *reader) readLine(text []byte) error {
 		return fmt.Errorf("duplicate session %q", parsed.Session.ID)
 	}
 	r.sessionIDs[parsed.Session.ID] = true
-	if err := parsed.Session.validate(); err != nil {
+	if err := parsed.Session.validateLegs(); err != nil {
 		return fmt.Errorf("session %q: %w", parsed.Session.ID, err)
 	}
 	return r.visit(r.run, parsed.Session)

@@ -115,7 +115,7 @@ func (r *Recorder) Finish(timeZero time.Duration, description Description) *Sess
 			frames[index][1] += offsetMs
 		}
 	}
-	for _, words := range [][]Word{session.SpokenWords, session.HeardWords} {
+	for _, words := range [][]Word{session.SpokenWords, session.HeardWords, session.ParticipantWords} {
 		for index := range words {
 			words[index][1] += offsetMs
 			words[index][2] += offsetMs
@@ -152,6 +152,17 @@ func (i *Instance) RecordDecode(capturedAt time.Duration, nominalBytes int, epoc
 	i.updateSession(func(s *Session, stamp Stamp) {
 		s.Decodes = append(s.Decodes, NewDecodedFrame(capturedAt, stamp.At, nominalBytes, epoch))
 	})
+}
+
+// RecordFrame calls RecordDecode for frame, whose picture is from capturedAt, unless it is a thumbnail that is not shown.
+func (i *Instance) RecordFrame(capturedAt time.Duration, frame wire.Frame) {
+	if frame.Encoding == wire.EncodingThumbnail {
+		if frame.Hidden {
+			return
+		}
+		defer i.updateSession(func(s *Session, _ Stamp) { s.ThumbnailIndexes = append(s.ThumbnailIndexes, int32(len(s.Decodes)-1)) })
+	}
+	i.RecordDecode(capturedAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
 }
 
 // RecordUnmeasuredDecode is RecordDecode at an instance that is not the newest.

@@ -99,8 +99,10 @@ type Summary struct {
 	SchedulingLagP99Ms float64 `json:"scheduling_lag_p99_ms"`
 	SchedulingLagMaxMs float64 `json:"scheduling_lag_max_ms"`
 	// GeneratorOverloaded invalidates the run.
-	GeneratorOverloaded bool     `json:"generator_overloaded"`
-	Series              []Series `json:"series,omitempty"`
+	GeneratorOverloaded bool `json:"generator_overloaded"`
+	// LaggedSessions has the IDs of the sessions on the workers that made it invalid.
+	LaggedSessions []string `json:"lagged_sessions,omitempty"`
+	Series         []Series `json:"series,omitempty"`
 }
 
 // Series is one value for each second from time 0, such as the admission queue depth.
@@ -130,7 +132,7 @@ func ListLabels(plan *scenario.Plan) []Labels {
 		group := plan.GetSite(index).Group
 		labels[index] = Labels{
 			Sets:       []string{group.Name},
-			FaultClass: classifyFaults(plan, index),
+			FaultClass: classifyFaults(plan, index, scenario.Expert),
 			LinkType:   strings.Join(group.FieldLinks, "+"),
 			FieldLinks: group.FieldLinks,
 		}
@@ -152,9 +154,9 @@ func formatEvent(event *scenario.Event) string {
 	return cmp.Or(string(event.Action), string(event.Kind)) + pathSuffixes[blocked]
 }
 
-func classifyFaults(plan *scenario.Plan, session int) string {
+func classifyFaults(plan *scenario.Plan, session int, expert scenario.Side) string {
 	var occurrences []*scenario.Occurrence
-	for _, side := range []scenario.Side{scenario.Field, scenario.Expert} {
+	for _, side := range []scenario.Side{scenario.Field, expert} {
 		occurrences = append(occurrences, plan.ListPeerOccurrences(session, side)...)
 		for _, link := range plan.ListLinks(session, side) {
 			occurrences = append(occurrences, plan.ListLinkOccurrences(link)...)

@@ -31,10 +31,17 @@ type Session struct {
 	// CapturesMs has the time of each captured frame, in milliseconds.
 	CapturesMs []int32        `json:"captures_ms,omitempty"`
 	Decodes    []DecodedFrame `json:"decodes,omitempty"`
+	// ThumbnailIndexes lists the Decodes that are thumbnails.
+	ThumbnailIndexes []int32 `json:"thumbnail_indexes,omitempty"`
 	// UnmeasuredDecodes are those of an expert instance that runs beside a newer one.
 	UnmeasuredDecodes []DecodedFrame `json:"unmeasured_decodes,omitempty"`
 	SpokenWords       []Word         `json:"spoken_words,omitempty"`
 	HeardWords        []Word         `json:"heard_words,omitempty"`
+	// ParticipantWords replaces HeardWords in a group call. Each has the number of its speaker in place of a role.
+	ParticipantWords []Word `json:"participant_words,omitempty"`
+
+	// ViewerLegs makes the session a group call. The other fields then describe the technician's leg.
+	ViewerLegs []*Session `json:"viewer_legs,omitempty"`
 }
 
 // Description is what the generator adds to a session's records after the run.
@@ -45,6 +52,8 @@ type Description struct {
 	Connections []oracle.Connection `json:"connections"`
 	// Registry is read after the end of the run. It is nil if the registry was not read.
 	Registry *RegistryState `json:"registry,omitempty"`
+	// RemovedAt is when the cluster confirmed that the leg's participant is removed, or nil.
+	RemovedAt *time.Duration `json:"removed_at,omitempty"`
 }
 
 // RegistryState is the result of a linearizable read that starts after the run's duration.
@@ -53,6 +62,8 @@ type RegistryState struct {
 	State *wire.Update `json:"state"`
 	// Attempts has the newest attempts, in epoch order.
 	Attempts []Attempt `json:"attempts,omitempty"`
+	// FrozenTime is the total of the session's recorded freezes.
+	FrozenTime time.Duration `json:"frozen_ns,omitempty"`
 }
 
 // Attempt is one entry of the registry's attempt history.
@@ -77,6 +88,8 @@ const (
 	MediaRestored EventKind = "media_restored"
 	// FilesEdited is a peer_file_edit event, recorded before the edit.
 	FilesEdited EventKind = "files_edited"
+	// LegSwitched is a device's move to another leg. The epochs of its later frames and statuses are its own, and no session's.
+	LegSwitched EventKind = "leg_switched"
 
 	PathOpened    EventKind = "path_opened"
 	PathConnected EventKind = "path_connected"
@@ -123,6 +136,9 @@ type Settings struct {
 	LocalMuted        bool `json:"local_muted,omitempty"`
 	RemoteVideoPaused bool `json:"remote_video_paused,omitempty"`
 	RemoteMuted       bool `json:"remote_muted,omitempty"`
+	// IsPauseImposed and IsMuteImposed are true if the product says that the local user has not chosen the setting here.
+	IsPauseImposed bool `json:"is_pause_imposed,omitempty"`
+	IsMuteImposed  bool `json:"is_mute_imposed,omitempty"`
 }
 
 // NewSettings returns the settings in the intents of both users. Either may be nil.
@@ -130,6 +146,8 @@ func NewSettings(local, remote *wire.Intent) Settings {
 	return Settings{
 		LocalVideoPaused: local.GetVideoPaused(), LocalMuted: local.GetMuted(),
 		RemoteVideoPaused: remote.GetVideoPaused(), RemoteMuted: remote.GetMuted(),
+		IsPauseImposed: local.GetOrigin(wire.Setting_PAUSE_VIDEO) != wire.ChoiceOrigin_USER,
+		IsMuteImposed:  local.GetOrigin(wire.Setting_MUTE) != wire.ChoiceOrigin_USER,
 	}
 }
 

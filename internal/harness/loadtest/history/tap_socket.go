@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -16,6 +17,8 @@ type Socket struct {
 	unanswered []uint64
 	// hasEarlyHello makes the join in the first message a repetition, which the node discards.
 	hasEarlyHello bool
+	// isSecondary is true once the hello has named a secondary leg, whose messages are not recorded.
+	isSecondary atomic.Bool
 }
 
 // OpenSocket returns the recorder of a new signaling socket.
@@ -39,9 +42,16 @@ func (s *Socket) RecordSent(encoded []byte) {
 		s.recordMalformed(true, encoded)
 		return
 	}
+	if message.Hello.GetLegSessionId() != "" {
+		s.isSecondary.Store(true)
+	}
+	if s.isSecondary.Load() {
+		return
+	}
 	message.Signal, message.Report = nil, nil
 	if message.Hello != nil {
 		message.Hello.Token = ""
+		RemoveSecret(message.Hello.Instance)
 		message.Requests = slices.DeleteFunc(message.Requests, func(request *wire.Request) bool {
 			return s.hasEarlyHello && request.Id == wire.JoinRequestID
 		})
@@ -61,12 +71,15 @@ func (s *Socket) RecordSent(encoded []byte) {
 
 // RecordReceived records an encoded wire.ServerMessage. Call it before the product sees the message.
 func (s *Socket) RecordReceived(encoded []byte) {
+	if s.isSecondary.Load() {
+		return
+	}
 	var message wire.ServerMessage
 	if message.UnmarshalVT(encoded) != nil {
 		s.recordMalformed(false, encoded)
 		return
 	}
-	message.Signal = nil
+	message.Signal, message.Ticket = nil, nil
 	if message.Welcome != nil {
 		message.Welcome.NodeUrls = nil
 	}
@@ -93,5 +106,15 @@ func (s *Socket) recordMalformed(sent bool, encoded []byte) {
 func removeCredentials(update *wire.Update) {
 	for _, config := range update.GetPathConfigs() {
 		config.ServerUrls, config.Username, config.Password = nil, "", ""
+	}
+	for _, peer := range update.GetPeers() {
+		RemoveSecret(peer.Instance)
+	}
+}
+
+// RemoveSecret removes from instance, which may be nil, what a history must not hold.
+func RemoveSecret(instance *wire.Instance) {
+	if instance != nil {
+		instance.RendezvousSecret = nil
 	}
 }

@@ -90,6 +90,8 @@ func (f *fileTap) Publish(epoch wire.Epoch) (string, error) {
 	return location, err
 }
 
+func (f *fileTap) Withhold(epoch wire.Epoch) (string, error) { return store.Withhold(f.File, epoch) }
+
 // recordStoreOperation records a call that began at start, unless it failed with err.
 func (i *Instance) recordStoreOperation(start time.Duration, err error, operation StoreOperation) {
 	if err != nil {
@@ -108,3 +110,7 @@ func copyRanges(ranges wire.Ranges) [][2]uint32 {
 	}
 	return pairs
 }
+
+func (s sessionTap) MarkStateStale() error { return store.MarkStateStale(s.Session) }
+
+func (s sessionTap) IsStateStale() bool { return store.IsStateStale(s.Session) }

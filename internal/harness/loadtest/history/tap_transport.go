@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/galewright/galewright/internal/peer/call"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 
@@ -13,8 +14,14 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// TapTransport returns a transport that records the paths and the traffic of inner.
+// TapTransport returns a transport that records the paths and the traffic of inner, except those of secondary legs.
 func (i *Instance) TapTransport(inner transport.Transport) transport.Transport {
+	if opener, isOpener := inner.(transport.RendezvousOpener); isOpener {
+		return struct {
+			transportTap
+			transport.RendezvousOpener
+		}{transportTap{inner, i}, opener}
+	}
 	return transportTap{inner, i}
 }
 
@@ -25,6 +32,9 @@ type transportTap struct {
 
 func (t transportTap) OpenPath(role wire.Role, config *wire.PathConfig,
 	handler transport.Handler) (transport.Path, error) {
+	if call.IsSecondaryPath(wire.PathID(config.GetId())) {
+		return t.inner.OpenPath(role, config, handler)
+	}
 	recorder := &pathRecorder{instance: t.instance, path: wire.PathID(config.GetId())}
 	recorder.recordEvent(PathOpened, config.GetKind().String())
 	path, err := t.inner.OpenPath(role, config, &handlerTap{handler, recorder})
@@ -140,7 +150,7 @@ func (p *pathRecorder) recordDatagramLocked(run *packetRun, sent bool, datagram 
 			if !sent {
 				p.instance.recorder.fileData.countSegment(p.instance.role, body, elidedSize)
 			}
-		case packet.KindFragment, packet.KindParity:
+		case packet.KindFragment, packet.KindParity, packet.KindStreamFragment, packet.KindStreamParity:
 			flow.Kind = Frames
 		case packet.KindStatus, packet.KindInventories:
 			flow.Kind = Feedback

@@ -28,6 +28,11 @@ func (s *Session) validate() (err error) {
 			return fmt.Errorf("instance %d has the unknown role %d", index, role)
 		}
 	}
+	for _, index := range s.ThumbnailIndexes {
+		if index < 0 || int(index) >= len(s.Decodes) {
+			return fmt.Errorf("a thumbnail names decode %d of %d", index, len(s.Decodes))
+		}
+	}
 	s.visitStamps(func(stamps []*Stamp) {
 		for index, stamp := range stamps {
 			if stamp.Instance < 0 || stamp.Instance >= len(s.Roles) {

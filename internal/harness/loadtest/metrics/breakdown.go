@@ -1,8 +1,10 @@
 package metrics
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 )
@@ -16,11 +18,12 @@ var Guards = []scenario.Expectation{
 	{Metric: scenario.OverheadRatio, Stat: "p50", Percentile: 50},
 	{Metric: scenario.JoinTime, Stat: "p99", Percentile: 99},
 	{Metric: scenario.SaveGap, Stat: "p99", Percentile: 99},
+	{Metric: scenario.ThumbnailTime, Stat: "mean"},
 }
 
 // Cohort summarizes, over the whole run, the sessions that share one label.
 type Cohort struct {
-	// Dimension is "set", "fault_class", "link_type" or "transport".
+	// Dimension is "set", "fault_class", "link_type", "transport" or, in an invalid run, "generator".
 	Dimension        string `json:"dimension"`
 	Name             string `json:"name"`
 	SessionCount     int    `json:"session_count"`
@@ -34,10 +37,12 @@ type Cohort struct {
 	Guards map[scenario.Metric]Value `json:"guards"`
 }
 
-var dimensions = []struct {
+type dimension struct {
 	name      string
 	listNames func(*Measurement) []string
-}{
+}
+
+var dimensions = []dimension{
 	{"set", func(*Measurement) []string { return []string{scenario.AllSet} }},
 	{"set", func(m *Measurement) []string { return m.Sets }},
 	{"fault_class", func(m *Measurement) []string { return []string{m.FaultClass} }},
@@ -45,9 +50,26 @@ var dimensions = []struct {
 	{"transport", func(m *Measurement) []string { return []string{m.Transport} }},
 }
 
+// newGeneratorDimension shows whether the worst freezes of an invalid run are those of the workers that lagged.
+func newGeneratorDimension(laggedSessions []string) dimension {
+	sorted := slices.Sorted(slices.Values(laggedSessions))
+	return dimension{"generator", func(m *Measurement) []string {
+		// The ID of a viewer's leg is that of its call, with the viewer's number.
+		id := strings.TrimSuffix(m.ID, fmt.Sprint(".", m.Viewer))
+		if _, hasLagged := slices.BinarySearch(sorted, id); hasLagged {
+			return []string{"lagged"}
+		}
+		return []string{"timely"}
+	}}
+}
+
 // ListCohorts returns the cohort of all sessions, then the others by dimension and name.
-func ListCohorts(measurements []Measurement) []Cohort {
+func ListCohorts(measurements []Measurement, laggedSessions []string) []Cohort {
 	var cohorts []Cohort
+	dimensions := slices.Clip(dimensions)
+	if len(laggedSessions) > 0 {
+		dimensions = append(dimensions, newGeneratorDimension(laggedSessions))
+	}
 	for _, dimension := range dimensions {
 		members := map[string][]*Measurement{}
 		for index := range measurements {

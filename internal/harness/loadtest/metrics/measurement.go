@@ -14,6 +14,8 @@ import (
 // Measurement is the few hundred bytes that a report needs of one session.
 type Measurement struct {
 	ID string `json:"id"`
+	// Viewer is the number of an expert in a group call, and otherwise 0.
+	Viewer int `json:"viewer,omitempty"`
 	history.Labels
 	// Samples has the session's samples for each of the run's expectations.
 	Samples [][]Value `json:"samples,omitempty"`
@@ -23,6 +25,8 @@ type Measurement struct {
 	StallCount   int       `json:"stall_count"`
 	// Unrecovered is true if the run ended during a stall.
 	Unrecovered bool `json:"unrecovered,omitempty"`
+	// Recovery is nil for a session without one.
+	Recovery *Recovery `json:"recovery,omitempty"`
 	// WasDirect is true if a direct path was active when the first fault started,
 	// and HadStandby if the session then also had a relay path.
 	WasDirect  bool `json:"was_direct,omitempty"`
@@ -34,9 +38,11 @@ func MeasureSession(session *analysis.Session) (Measurement, error) {
 	wholeRun := window{Session: session, Interval: scenario.Interval{End: session.Run.Duration}}
 	measurement := Measurement{
 		ID:           session.ID,
+		Viewer:       session.Participant,
 		Labels:       session.Labels,
 		Samples:      make([][]Value, len(session.Run.Expectations)),
 		ExcessFreeze: wholeRun.sampleExcessFreeze()[0],
+		Recovery:     measureRecovery(session),
 		StallCount:   len(session.Stalls),
 		Unrecovered:  slices.ContainsFunc(session.Stalls, func(stall analysis.Stall) bool { return stall.Open }),
 	}

@@ -39,6 +39,7 @@ var samplers = map[scenario.Metric]func(window) []Value{
 	scenario.FreshRatio:        window.sampleFreshRatio,
 	scenario.FrameDelay:        window.sampleFrameDelay,
 	scenario.VideoKbps:         window.sampleVideoRate,
+	scenario.ThumbnailTime:     window.sampleThumbnailTime,
 	scenario.HealthyRatio:      func(w window) []Value { return w.sampleStatusRatio(wire.Status_HEALTHY) },
 	scenario.DegradedRatio:     func(w window) []Value { return w.sampleStatusRatio(wire.Status_DEGRADED) },
 	scenario.Restarts:          window.sampleRestarts,
@@ -178,6 +179,23 @@ func (w window) sumFreshBytes() float64 {
 
 func (w window) sampleVideoRate() []Value {
 	return sampleRatio(w.sumFreshBytes()*kilobitsPerByte, w.countSeconds(w.Enabled))
+}
+
+// sampleThumbnailTime sums how long each thumbnail stayed the newest picture, up to the gap that is a stall.
+func (w window) sampleThumbnailTime() []Value {
+	var seconds float64
+	for _, index := range w.ThumbnailIndexes {
+		thumbnail := w.Decodes[index]
+		shown := analysis.Period{Start: thumbnail.GetDecodeTime(), End: thumbnail.GetDecodeTime() + time.Second}
+		later := w.Decodes[index+1:]
+		if next := slices.IndexFunc(later, func(frame history.DecodedFrame) bool {
+			return frame.GetCaptureTime() >= thumbnail.GetCaptureTime()
+		}); next >= 0 {
+			shown.End = min(shown.End, later[next].GetDecodeTime())
+		}
+		seconds += w.countSeconds(analysis.Times{shown})
+	}
+	return []Value{Value(seconds)}
 }
 
 func (w window) sampleStatusRatio(status wire.Status) []Value {

@@ -12,7 +12,7 @@ import (
 
 func (w window) findTransferTimes() analysis.Times {
 	var active []analysis.Period
-	for _, file := range w.Files {
+	for _, file := range w.ListMeasuredFiles() {
 		active = append(active, file.Active...)
 	}
 	return interval.Merge(active).Clip(w.Start, w.End)
@@ -20,7 +20,7 @@ func (w window) findTransferTimes() analysis.Times {
 
 func (w window) sampleSavedRate() []Value {
 	var savedBytes float64
-	for _, file := range w.Files {
+	for _, file := range w.ListMeasuredFiles() {
 		for _, save := range file.Saves {
 			if w.Contains(save.At) {
 				savedBytes += save.NominalBytes
@@ -36,7 +36,7 @@ func (w window) sampleSaveGap() []Value {
 		return nil
 	}
 	var saves []analysis.Period
-	for _, file := range w.Files {
+	for _, file := range w.ListMeasuredFiles() {
 		for _, save := range file.Saves {
 			saves = append(saves, analysis.Period{Start: save.At, End: save.At + 1})
 		}
@@ -55,7 +55,7 @@ func (w window) sampleGoodputRatio() []Value {
 
 func (w window) sampleEndStates(states ...wire.TransferState) []Value {
 	var samples []Value
-	for _, file := range w.Files {
+	for _, file := range w.ListMeasuredFiles() {
 		switch {
 		case !w.Contains(max(0, file.At)):
 		case slices.Contains(states, file.EndState):

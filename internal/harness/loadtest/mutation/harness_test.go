@@ -37,9 +37,6 @@ func TestMutationsApplyToCurrentSource(t *testing.T) {
 }
 
 func TestCheckerCatchesMutations(t *testing.T) {
-	if os.Getenv(enableVariable) == "" {
-		t.Skipf("set %s=1 to build and run %d mutants", enableVariable, len(mutations))
-	}
 	t.Run("unmodified", func(t *testing.T) {
 		result, output := runScenario(t, nil)
 		require.True(t, result.Passed, output)
@@ -89,6 +86,9 @@ func buildBinary(t *testing.T, overlayPath string) string {
 
 // runScenario builds the binary with edits and returns the report and the output of its load test.
 func runScenario(t *testing.T, edits []edit) (*report.Report, string) {
+	if os.Getenv(enableVariable) == "" {
+		t.Skipf("set %s=1 to build the mutant and run its load test", enableVariable)
+	}
 	binaryPath, reportPath := buildBinary(t, writeOverlay(t, edits)), filepath.Join(t.TempDir(), "report.json")
 	// Every build precedes every load test, which the compiler would starve.
 	t.Parallel()

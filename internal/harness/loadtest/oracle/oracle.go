@@ -27,8 +27,9 @@ const (
 // A relay that is crashed or paused has a Loss of 1.
 type RelayFault struct {
 	scenario.Interval
-	// Relay is an index below the plan's relay count.
+	// Relay is an index below the plan's count of relays or, if IsSFU, of SFUs.
 	Relay int
+	IsSFU bool
 	Loss  float64
 }
 
@@ -44,11 +45,13 @@ type Connection struct {
 type Oracle struct {
 	plan   *scenario.Plan
 	traces trace.Library
-	// From relayTransitions[i] on, the best relay of each region loses relayLosses[i]. The first
-	// transition is 0, and so is the region of all relays in a plan without regions.
+	// relayLosses[i] applies from relayTransitions[i] on. The first transition is 0.
 	relayTransitions []time.Duration
-	relayLosses      []map[int]float64
+	relayLosses      []nodeLosses
 }
+
+// nodeLosses has the loss of the best relay and of the best SFU in each region. A plan without regions has the region 0.
+type nodeLosses struct{ relays, sfus map[int]float64 }
 
 // New returns the oracle of a run. traces holds every trace that the plan uses.
 func New(plan *scenario.Plan, traces trace.Library, relayFaults []RelayFault) *Oracle {
@@ -58,26 +61,34 @@ func New(plan *scenario.Plan, traces trace.Library, relayFaults []RelayFault) *O
 		instants = append(instants, max(0, fault.Start), max(0, fault.End))
 	}
 	slices.Sort(instants)
+	_, relayRegions := plan.Regions.ListNodeRegions()
+	if relayRegions == nil {
+		relayRegions = make([]int, plan.Cluster.RelayCount)
+	}
+	var previous nodeLosses
 	for index, instant := range slices.Compact(instants) {
-		loss := computeBestRelayLosses(plan, relayFaults, instant)
-		if index == 0 || !maps.Equal(loss, oracle.relayLosses[len(oracle.relayLosses)-1]) {
+		losses := nodeLosses{
+			computeBestLosses(relayRegions, false, relayFaults, instant), computeBestLosses(plan.ListSFURegions(), true, relayFaults, instant),
+		}
+		if index == 0 || !maps.Equal(losses.relays, previous.relays) || !maps.Equal(losses.sfus, previous.sfus) {
 			oracle.relayTransitions = append(oracle.relayTransitions, instant)
-			oracle.relayLosses = append(oracle.relayLosses, loss)
+			oracle.relayLosses, previous = append(oracle.relayLosses, losses), losses
 		}
 	}
 	return oracle
 }
 
-func computeBestRelayLosses(plan *scenario.Plan, faults []RelayFault, instant time.Duration) map[int]float64 {
+func (o *Oracle) findLosses(instant time.Duration) nodeLosses {
+	next, _ := slices.BinarySearch(o.relayTransitions, instant+1)
+	return o.relayLosses[next-1]
+}
+
+func computeBestLosses(regions []int, isSFU bool, faults []RelayFault, instant time.Duration) map[int]float64 {
 	losses := map[int]float64{}
 	for _, fault := range faults {
-		if fault.Contains(instant) {
+		if fault.IsSFU == isSFU && fault.Contains(instant) {
 			losses[fault.Relay] = combineLosses(losses[fault.Relay], fault.Loss)
 		}
-	}
-	_, regions := plan.Regions.ListNodeRegions()
-	if regions == nil {
-		regions = make([]int, plan.Cluster.RelayCount)
 	}
 	best := map[int]float64{}
 	for relay, region := range regions {
@@ -101,10 +112,15 @@ func combineLosses(losses ...float64) float64 {
 // end of the run in which the network connects a session. Adjacent intervals differ
 // in RTT or floor. Whether both peers run is for the caller to intersect.
 func (o *Oracle) ListConnections(session int) []Connection {
+	return o.ListViewerConnections(session, scenario.Expert)
+}
+
+// ListViewerConnections is ListConnections from the field peer to any expert.
+func (o *Oracle) ListViewerConnections(session int, viewer scenario.Side) []Connection {
 	var connections []Connection
-	boundaries := o.listBoundaries(session)
+	boundaries := o.listBoundaries(session, viewer)
 	for index, end := range boundaries[1:] {
-		current, isConnected := o.findBestRoute(session, scenario.Interval{Start: boundaries[index], End: end})
+		current, isConnected := o.findBestRoute(session, viewer, scenario.Interval{Start: boundaries[index], End: end})
 		if !isConnected {
 			continue
 		}
@@ -121,12 +137,12 @@ func (o *Oracle) ListConnections(session int) []Connection {
 }
 
 // listBoundaries returns 0, each instant at which a route can change, and the end of the run.
-func (o *Oracle) listBoundaries(session int) []time.Duration {
+func (o *Oracle) listBoundaries(session int, viewer scenario.Side) []time.Duration {
 	duration := o.plan.Scenario.Duration
 	boundaries := slices.Clone(o.relayTransitions)
 	usesTrace := false
 	for _, link := range slices.Concat(o.plan.ListLinks(session, scenario.Field),
-		o.plan.ListLinks(session, scenario.Expert)) {
+		o.plan.ListLinks(session, viewer)) {
 		for _, instant := range append(scenario.ListTransitions(o.plan.ListLinkOccurrences(link)), 0) {
 			capacity := o.plan.ResolveLinkState(link, instant).Capacity
 			usesTrace = usesTrace || capacity[scenario.Up].Trace != "" || capacity[scenario.Down].Trace != ""
@@ -142,18 +158,22 @@ func (o *Oracle) listBoundaries(session int) []time.Duration {
 }
 
 // findBestRoute evaluates an interval in which no route changes.
-func (o *Oracle) findBestRoute(session int, interval scenario.Interval) (best Connection, isConnected bool) {
+func (o *Oracle) findBestRoute(session int, viewer scenario.Side, interval scenario.Interval) (best Connection, isConnected bool) {
 	site, video := o.plan.GetSite(session), o.plan.Scenario.Video
 	requiredKbps := capacityMargin * video.MinKbps
 	keyframeKilobits := video.MinKbps / video.FPS * video.KeyframeRatio
-	expert := o.resolveLink(o.plan.Sessions[session].ExpertLink, interval.Start)
+	expert := o.resolveLink(o.plan.ListLinks(session, viewer)[0], interval.Start)
+	findRoundTrip := o.findCoreRoundTrip
+	if o.plan.IsGroupCall(session) {
+		findRoundTrip = o.findSFURoundTrip
+	}
 	for _, link := range site.FieldLinks {
 		field := o.resolveLink(link, interval.Start)
 		upKbps := field.Capacity[scenario.Up].Kbps
 		forwardKbps := min(upKbps, expert.Capacity[scenario.Down].Kbps)
 		reverseKbps := min(expert.Capacity[scenario.Up].Kbps, field.Capacity[scenario.Down].Kbps)
 		hasCapacity := upKbps >= requiredKbps*float64(len(site.Sessions)) && forwardKbps >= requiredKbps && reverseKbps > 0
-		coreRoundTrip := o.findCoreRoundTrip(field, expert, interval.Start)
+		coreRoundTrip := findRoundTrip(field, expert, interval.Start)
 		if !hasCapacity || coreRoundTrip == clock.Never {
 			continue
 		}
@@ -175,8 +195,7 @@ func (o *Oracle) findCoreRoundTrip(field, expert scenario.LinkState, instant tim
 	if blocked&scenario.PathDirect == 0 && combineLosses(field.Loss, expert.Loss) <= maxLoss {
 		shortest = regions.GetRoundTrip(field.Region, expert.Region)
 	}
-	next, _ := slices.BinarySearch(o.relayTransitions, instant+1)
-	for region, relayLoss := range o.relayLosses[next-1] {
+	for region, relayLoss := range o.findLosses(instant).relays {
 		// A relayed packet crosses the relay's lossy interface twice.
 		if blocked&scenario.PathRelay == 0 && combineLosses(field.Loss, relayLoss, relayLoss, expert.Loss) <= maxLoss {
 			shortest = min(shortest, regions.GetRoundTrip(field.Region, region)+regions.GetRoundTrip(region, expert.Region))

@@ -71,7 +71,7 @@ func TestLinkEvents(t *testing.T) {
 func TestRelayedRouteNeedsOneRelayWithLittleLoss(t *testing.T) {
 	plan := newPlan(t, "link_down, path: direct")
 	newFault := func(relay int, start, end time.Duration, loss float64) RelayFault {
-		return RelayFault{scenario.Interval{Start: start * time.Second, End: end * time.Second}, relay, loss}
+		return RelayFault{Interval: scenario.Interval{Start: start * time.Second, End: end * time.Second}, Relay: relay, Loss: loss}
 	}
 	faults := []RelayFault{
 		newFault(0, 0, 99, 1), newFault(1, 5, 18, 1), newFault(2, 12, 25, 0.05), newFault(2, 15, 25, 0.01),

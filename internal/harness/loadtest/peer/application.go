@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -81,6 +82,11 @@ func (i *instance) sendFile(nominalSize int64) <-chan struct{} {
 	return file.ended.Done()
 }
 
+func (i *instance) grantAdoptedLocked(grant *wire.Grant) {
+	i.epoch = wire.Epoch(grant.Epoch)
+	i.record.RecordGrant(grant)
+}
+
 func (i *instance) statusChangedLocked(status engine.Status) {
 	i.status.Store(int32(status.Status))
 	i.record.RecordStatus(history.Status{Status: status.Status, Reason: status.Reason, Epoch: i.epoch})
@@ -97,6 +103,13 @@ func (i *instance) settingsChangedLocked(settings engine.Settings) {
 }
 
 func (i *instance) transferProgressedLocked(reported transfer.Progress) {
+	if isLeg := i.peer.sessionID != i.peer.session.id; isLeg && !reported.Outgoing {
+		// The SFU's copy of a stored file is only load.
+		if reported.Location != "" && reported.State.IsTerminal() {
+			_ = os.Remove(reported.Location) // An earlier instance may have removed it.
+		}
+		return
+	}
 	i.peer.session.files.transferProgressed(reported)
 	progress := history.Progress{
 		Transfer: reported.ID, State: reported.State, SavedBytes: int64(reported.SavedBytes), Failure: reported.Failure,
@@ -116,9 +129,9 @@ func (i *instance) recordProgressLocked(progress history.Progress) {
 
 func (i *instance) frameDecoded(capturedAt time.Duration, frame wire.Frame) {
 	if i.isNewest() {
-		i.record.RecordDecode(capturedAt, len(frame.Payload)+frame.ElidedSize, frame.Epoch)
-		i.peer.session.decoded.Store(true)
-	} else if i.ctx.Err() == nil {
+		i.record.RecordFrame(capturedAt, frame)
+		i.peer.hasDecoded.Store(true)
+	} else if i.ctx.Err() == nil && !frame.Hidden {
 		i.record.RecordUnmeasuredDecode(capturedAt, frame.Epoch)
 	}
 }

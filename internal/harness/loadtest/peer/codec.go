@@ -79,9 +79,9 @@ type encoder struct {
 }
 
 func (e *encoder) encodeFrame(capturedAt time.Duration, plan engine.FramePlan) wire.Frame {
-	size, tag := float64(plan.Bitrate)/e.video.FPS/8, byte(deltaTag)
+	size, tag := e.video.GetFrameSize(plan.FrameHeader, plan.Bitrate), byte(deltaTag)
 	if plan.Keyframe {
-		size, tag = size*e.video.KeyframeRatio, keyframeTag
+		tag = keyframeTag
 	}
 	nominalSize := max(frameHeaderSize, int(math.Round(size)))
 	payload := make([]byte, max(frameHeaderSize, int(math.Round(size*e.byteScale))))

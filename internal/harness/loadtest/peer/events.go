@@ -23,6 +23,7 @@ func (p *peer) applyEvents() {
 		p.updateState(func() { p.state = state })
 		for ; len(pending) > 0 && pending[0].Start == instant; pending = pending[1:] {
 			switch occurrence := pending[0]; {
+			case occurrence.Event.Action == scenario.Remove: // The coordinator is the operator.
 			case occurrence.Event.Kind == scenario.PeerAction:
 				actions <- occurrence
 			case occurrence.Event.Kind == scenario.PeerFileEdit:

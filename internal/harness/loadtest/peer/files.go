@@ -12,10 +12,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/calls"
 	"github.com/galewright/galewright/internal/harness/loadtest/faultfs"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/native"
+	"github.com/galewright/galewright/internal/peer/storage/directorybucket"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -24,9 +26,11 @@ type fileTable struct {
 	session       *Session
 	verifications sync.WaitGroup
 
-	// mutex protects byName.
+	// mutex protects the fields below.
 	mutex  sync.Mutex
 	byName map[string]*sourceFile
+	// completedUploads holds the sender of each completed transfer of a group call.
+	completedUploads map[wire.TransferID]*peer
 }
 
 // sourceFile is a file on the sender's device. It survives crashes.
@@ -113,7 +117,13 @@ func (t *fileTable) recordDigests(file *sourceFile, id wire.TransferID) error {
 		if err != nil {
 			return err
 		}
-		t.session.recorder.RecordSourceDigest(id, digest)
+		file.sender.recorder.RecordSourceDigest(id, digest)
+	}
+	if t.session.isGroupCall() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.completedUploads[id] = file.sender
+		return nil
 	}
 	path := filepath.Join(file.sender.getOther().directory, file.Name)
 	received, err := os.Open(path)
@@ -123,8 +133,28 @@ func (t *fileTable) recordDigests(file *sourceFile, id wire.TransferID) error {
 		return err
 	}
 	digest, err := computeDigest(received)
-	t.session.recorder.RecordReceivedDigest(id, digest)
+	t.session.field.recorder.RecordReceivedDigest(id, digest)
 	return errors.Join(err, received.Close(), os.Remove(path))
+}
+
+// recordStoredDigests hashes the completed uploads after the run, so that it finds a later loss too.
+func (t *fileTable) recordStoredDigests() error {
+	if len(t.completedUploads) == 0 {
+		return nil
+	}
+	bucket, err := directorybucket.Open(t.session.environment.StorageDirectory)
+	if err != nil {
+		return err
+	}
+	for id, sender := range t.completedUploads {
+		digest, err := calls.HashStoredFile(bucket, t.session.id, sender.sessionID, id)
+		if err != nil {
+			return err
+		} else if digest != nil {
+			sender.recorder.RecordReceivedDigest(id, digest)
+		}
+	}
+	return nil
 }
 
 func (f *sourceFile) recordOffer(id wire.TransferID) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem"
 	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/intent"
 	"github.com/galewright/galewright/internal/peer/native"
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/platform/network"
@@ -44,22 +46,18 @@ type instance struct {
 	mutex     sync.Mutex
 	epoch     wire.Epoch
 	settings  engine.Settings
-	player    conversation.Player
-	transfers map[wire.TransferID]history.Progress // unfinished ones only
+	players   map[scenario.Side]*conversation.Player // by speaker
+	transfers map[wire.TransferID]history.Progress   // unfinished ones only
 }
 
 func newInstance(p *peer) *instance {
-	s, role := p.session, wire.Role_FIELD
-	if p.side == scenario.Expert {
-		role = wire.Role_EXPERT
-	}
+	s := p.session
 	i := &instance{
-		peer: p, record: s.recorder.StartInstance(role), store: p.disk.NewStore(),
-		transfers: map[wire.TransferID]history.Progress{},
-		host:      s.environment.Shaper.NewHost(s.planned.Index, p.side),
-		clock:     &pausableClock{Clock: s.environment.Shaper.WrapClock(s.environment.Clock)},
+		peer: p, record: p.recorder.StartInstance(p.side.GetRole()), store: p.disk.NewStore(),
+		transfers: map[wire.TransferID]history.Progress{}, players: map[scenario.Side]*conversation.Player{},
+		host:  s.environment.Shaper.NewHost(s.planned.Index, p.side),
+		clock: &pausableClock{Clock: s.environment.Shaper.WrapClock(s.environment.Clock)},
 	}
-	i.player.Format = s.environment.Plan.Scenario.Speech.Format
 	i.ctx, i.cancel = context.WithCancel(context.Background())
 	return i
 }
@@ -97,32 +95,41 @@ func (i *instance) buildConfig() native.Config {
 	s := i.peer.session
 	video := s.environment.Plan.Scenario.Video
 	access := network.NewAccess(i.host, i.clock)
-	return native.Config{
+	config := native.Config{
 		URLs: s.profile.listURLs(s.environment.URLs),
 		Token: func(context.Context) (string, error) {
-			return s.environment.Keys.Issue(s.id, token.Role(i.peer.side), time.Now(), tokenLifetime)
+			return s.environment.Keys.Issue(i.peer.sessionID, token.Role(strings.ToLower(i.peer.side.GetRole().String())), time.Now(), tokenLifetime)
 		},
 		Video: engine.VideoConfig{
 			FrameRate:  int(math.Ceil(video.FPS)),
 			MinBitrate: wire.Bitrate(video.MinKbps * 1000), MaxBitrate: wire.Bitrate(video.MaxKbps * 1000),
 		},
-		MaxAudioDelay: s.environment.Plan.Scenario.Speech.MaxDelay,
+		// A scenario's user acts only at its stated times, and so would never resume.
+		UnattendedChoices: &intent.MediaChoices{},
+		MaxAudioDelay:     s.environment.Plan.Scenario.Speech.MaxDelay,
 		Events: native.Events{
 			AudioReceived:      wrapCallback(i, i.playAudioLocked),
 			StatusChanged:      wrapCallback(i, i.statusChangedLocked),
 			SettingsChanged:    wrapCallback(i, i.settingsChangedLocked),
 			TransferProgressed: wrapCallback(i, i.transferProgressedLocked),
-			GrantAdopted:       wrapCallback(i, func(grant *wire.Grant) { i.epoch = wire.Epoch(grant.Epoch) }),
+			GrantAdopted:       wrapCallback(i, i.grantAdoptedLocked),
 		},
-		Store:      i.record.TapStore(i.store, i.peer.disk.ListDurableChunks),
-		OpenSource: s.files.openSource,
-		Decoder:    &decoder{device: &i.peer.media, frameDecoded: i.frameDecoded},
-		Transport:  i.record.TapTransport(s.profile.newTransport(access, i.clock)),
-		Dialer:     dialerTap{native.NewWebSocketDialer(access, s.environment.TLS), i.record},
-		Access:     access,
-		Clock:      i.clock,
-		Tuning:     s.profile.newTuning(s.environment.Plan.NewRandom("policy", s.planned.Index, string(i.peer.side))),
+		Store:            i.record.TapStore(i.store, i.peer.disk.ListDurableChunks),
+		OpenSource:       s.files.openSource,
+		Decoder:          &decoder{device: &i.peer.media, frameDecoded: i.frameDecoded},
+		ThumbnailDecoder: &decoder{device: &i.peer.media, frameDecoded: i.frameDecoded},
+		Transport:        i.record.TapTransport(s.profile.newTransport(access, i.clock)),
+		Dialer:           dialerTap{native.NewWebSocketDialer(access, network.NewStaticTLSSource(s.environment.TLS)), i.record},
+		Access:           access,
+		Clock:            i.clock,
+		Tuning:           s.profile.newTuning(s.environment.Plan.NewRandom("policy", s.planned.Index, string(i.peer.side))),
 	}
+	if s.isGroupCall() {
+		config.Events.ParticipantAudioReceived = func(participantID string, audio wire.AudioPacket) {
+			wrapCallback(i, func(audio wire.AudioPacket) { i.playSpeakerLocked(scenario.Side(participantID), audio) })(audio)
+		}
+	}
+	return config
 }
 
 func (i *instance) setPaused(paused bool) {

@@ -17,6 +17,9 @@ func NewEncoder(video scenario.Video) func(client.FramePlan) client.EncodedFrame
 	model := &encoder{device: new(mediaDevice), video: video, byteScale: 1}
 	return func(plan client.FramePlan) client.EncodedFrame {
 		header := wire.FrameHeader{Keyframe: plan.Keyframe}
+		if plan.Thumbnail {
+			header.Encoding = wire.EncodingThumbnail
+		}
 		frame := model.encodeFrame(plan.CapturedAt, engine.FramePlan{
 			FrameHeader: header, Bitrate: wire.Bitrate(plan.Bitrate),
 		})

@@ -18,11 +18,15 @@ const relaunchDelay = time.Second
 
 // peer is the device and the user of one side. It outlives its instances.
 type peer struct {
-	session   *Session
-	side      scenario.Side
-	directory string
-	disk      *faultfs.Disk
-	media     mediaDevice
+	session *Session
+	side    scenario.Side
+	// Each participant of a group call has a session and a recorder of their own.
+	sessionID  string
+	recorder   *history.Recorder
+	hasDecoded atomic.Bool
+	directory  string
+	disk       *faultfs.Disk
+	media      mediaDevice
 	// newest is the instance that is measured, or nil if none runs. It changes under mutex.
 	newest atomic.Pointer[instance]
 
@@ -49,7 +53,7 @@ func newPeer(session *Session, side scenario.Side, directory string) *peer {
 
 func (p *peer) getOther() *peer {
 	if p.side == scenario.Field {
-		return p.session.expert
+		return p.session.peers[1]
 	}
 	return p.session.field
 }

@@ -51,6 +51,7 @@ const regionTagsMechanism = "region-tags"
 
 var mechanismSwitches = map[string]func(*engine.Tuning){
 	"standby":            func(t *engine.Tuning) { t.DisableStandby = true },
+	"secondary-legs":     func(t *engine.Tuning) { t.DisableSecondaryLegs = true },
 	"relay-migration":    func(t *engine.Tuning) { t.DisableRelayMigration = true },
 	"socket-replacement": func(t *engine.Tuning) { t.DisableSocketReplacement = true },
 	regionTagsMechanism:  func(*engine.Tuning) {},

@@ -8,9 +8,11 @@ import (
 	"context"
 	"crypto/tls"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/calls"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem"
@@ -36,6 +38,10 @@ type Environment struct {
 	// TLS verifies the signaling nodes. If it is nil, the system's roots do.
 	TLS  *tls.Config
 	Keys *token.KeySet
+	// ShardCount is that of the registry. Only group calls need it.
+	ShardCount int
+	// StorageDirectory is the cluster's. Only group calls with files need it.
+	StorageDirectory string
 	// Directory gets one subdirectory per peer.
 	Directory string
 	// SkipDeviceSync has the meaning of faultfs.Options.SkipDeviceSync.
@@ -65,39 +71,48 @@ type Session struct {
 	planned     scenario.Session
 	id          string
 	profile     Profile
-	recorder    *history.Recorder
 	// ctx ends at Stop.
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	field, expert *peer
-	files         fileTable
-	timeZero      time.Duration
+	field *peer
+	// peers is indexed by participant number.
+	peers    []*peer
+	files    fileTable
+	timeZero time.Duration
 	// counterPhase repeats timeZero for sampleCounters, which may already run when Start sets it.
 	counterPhase atomic.Int64
-	decoded      atomic.Bool
 }
 
 // NewSession returns the plan's session with the given index, not yet joined.
 func NewSession(environment *Environment, index int, id string, profile Profile) *Session {
 	s := &Session{
 		environment: environment, planned: environment.Plan.Sessions[index], id: id, profile: profile,
-		recorder: history.NewRecorder(environment.Clock.Now),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.files = fileTable{session: s, byName: map[string]*sourceFile{}}
-	s.field = newPeer(s, scenario.Field, filepath.Join(environment.Directory, id+"-field"))
-	s.expert = newPeer(s, scenario.Expert, filepath.Join(environment.Directory, id+"-expert"))
+	s.files = fileTable{session: s, byName: map[string]*sourceFile{}, completedUploads: map[wire.TransferID]*peer{}}
+	recorder := history.NewRecorder(environment.Clock.Now)
+	for _, side := range environment.Plan.ListSides(index) {
+		added := newPeer(s, side, filepath.Join(environment.Directory, id+"-"+string(side)))
+		if added.sessionID, added.recorder = id, recorder; s.isGroupCall() {
+			added.sessionID, added.recorder = calls.FormatLegID(id, side, environment.ShardCount), history.NewRecorder(environment.Clock.Now)
+		}
+		s.peers = append(s.peers, added)
+	}
+	s.field = s.peers[0]
 	return s
 }
 
-// JoinAfter starts both peers after delay.
+func (s *Session) isGroupCall() bool { return s.environment.Plan.IsGroupCall(s.planned.Index) }
+
+// JoinAfter starts all peers after delay.
 func (s *Session) JoinAfter(delay time.Duration) {
 	joinAt := s.environment.Clock.Now() + delay
 	go func() {
 		if s.sleepUntil(joinAt) {
-			s.expert.setJoined(true)
-			s.field.setJoined(true)
+			for _, p := range slices.Backward(s.peers) {
+				p.setJoined(true)
+			}
 			s.sampleCounters()
 		}
 	}()
@@ -114,27 +129,30 @@ func (s *Session) Start(timeZero time.Duration) {
 	if s.planned.SendsFiles {
 		go s.field.sendFilesFrom(joinAt)
 	}
-	go s.field.applyEvents()
-	go s.expert.applyEvents()
+	for _, p := range s.peers {
+		go p.applyEvents()
+	}
 }
 
-// HasDecoded reports whether the expert has decoded a frame.
-func (s *Session) HasDecoded() bool { return s.decoded.Load() }
+// HasDecoded reports whether every expert has decoded a frame.
+func (s *Session) HasDecoded() bool {
+	return !slices.ContainsFunc(s.peers[1:], func(p *peer) bool { return !p.hasDecoded.Load() })
+}
 
-// GetStatus returns the expert's last status, and false if the expert is not running.
-func (s *Session) GetStatus() (wire.Status, bool) {
-	newest := s.expert.newest.Load()
-	if newest == nil {
-		return 0, false
+// CountStatuses adds the last status of each expert that runs to counts.
+func (s *Session) CountStatuses(counts map[wire.Status]int) {
+	for _, expert := range s.peers[1:] {
+		if newest := expert.newest.Load(); newest != nil {
+			counts[wire.Status(newest.status.Load())]++
+		}
 	}
-	return wire.Status(newest.status.Load()), true
 }
 
 // Leave ends the session, so that it does not stay on a cluster that outlives the run.
 func (s *Session) Leave() {
 	ctx, cancel := context.WithTimeout(s.ctx, leaveTimeout)
 	defer cancel()
-	if running := s.expert.waitForInstance(ctx); running != nil {
+	if running := s.peers[1].waitForInstance(ctx); running != nil {
 		running.performAction(scenario.Leave)
 		select {
 		case <-running.getClient().Done():
@@ -143,17 +161,23 @@ func (s *Session) Leave() {
 	}
 }
 
-// Stop stops both peers and waits until every completed file is verified.
+// Stop stops all peers and waits until every completed file is verified.
 func (s *Session) Stop() {
 	s.cancel()
-	s.field.setJoined(false)
-	s.expert.setJoined(false)
+	for _, p := range s.peers {
+		p.setJoined(false)
+	}
 	s.files.verifications.Wait()
 }
 
-// Finish returns the session's history.
-func (s *Session) Finish(description history.Description) *history.Session {
-	return s.recorder.Finish(s.timeZero, description)
+// Finish returns the session's history. descriptions has one entry for each leg.
+func (s *Session) Finish(descriptions []history.Description) *history.Session {
+	s.environment.recordFailure(s.files.recordStoredDigests())
+	finished := s.field.recorder.Finish(s.timeZero, descriptions[0])
+	for number := 1; number < len(descriptions); number++ {
+		finished.ViewerLegs = append(finished.ViewerLegs, s.peers[number].recorder.Finish(s.timeZero, descriptions[number]))
+	}
+	return finished
 }
 
 // findNextSampleTime returns the next whole second of the run. Events and windows
@@ -167,15 +191,18 @@ func (s *Session) sampleCounters() {
 	var goodputBytes float64
 	previous := s.environment.Clock.Now()
 	for next := previous; s.sleepUntil(next); previous, next = next, s.findNextSampleTime(next) {
-		goodputBytes += float64(s.field.getSendGoodput()+s.expert.getSendGoodput()) / 8 * (next - previous).Seconds()
-		field, expert := s.field.sumCounters(), s.expert.sumCounters()
-		s.recorder.RecordCounters(history.Counters{
-			FieldSent:      field.SentBytes,
-			ExpertReceived: expert.ReceivedDirectBytes + expert.ReceivedRelayBytes,
-			ExpertRelayed:  expert.ReceivedRelayBytes,
-			GoodputBytes:   int64(goodputBytes),
-			FieldLinkBytes: field.LinkBytes,
-		})
+		goodputBytes += float64(s.field.getSendGoodput()+s.peers[1].getSendGoodput()) / 8 * (next - previous).Seconds()
+		field := s.field.sumCounters()
+		for _, p := range s.peers[1:] {
+			expert := p.sumCounters()
+			p.recorder.RecordCounters(history.Counters{
+				FieldSent:      field.SentBytes,
+				ExpertReceived: expert.ReceivedDirectBytes + expert.ReceivedRelayBytes,
+				ExpertRelayed:  expert.ReceivedRelayBytes,
+				GoodputBytes:   int64(goodputBytes),
+				FieldLinkBytes: field.LinkBytes,
+			})
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/conversation"
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -50,9 +51,19 @@ func (m *microphone) capturePackets() {
 	m.timer.Reset(m.capturedAt + m.duration - now)
 }
 
-func (i *instance) playAudioLocked(audio wire.AudioPacket) {
+func (i *instance) playAudioLocked(audio wire.AudioPacket) { i.playSpeakerLocked("", audio) }
+
+// playSpeakerLocked takes an empty speaker outside a group call.
+func (i *instance) playSpeakerLocked(speaker scenario.Side, audio wire.AudioPacket) {
+	if i.players[speaker] == nil {
+		i.players[speaker] = &conversation.Player{Format: i.peer.session.environment.Plan.Scenario.Speech.Format}
+	}
 	packet := conversation.ParsePacket(audio.Payload)
-	if heardAt, endsWord := i.player.PlayPacket(i.clock.Now(), packet); endsWord && i.isNewest() {
+	switch heardAt, endsWord := i.players[speaker].PlayPacket(i.clock.Now(), packet); {
+	case !endsWord || !i.isNewest():
+	case speaker == "":
 		i.record.RecordHeardWord(packet.CapturedAt, heardAt)
+	default:
+		i.record.RecordParticipantWord(speaker, packet.CapturedAt, heardAt)
 	}
 }

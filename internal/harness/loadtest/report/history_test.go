@@ -14,8 +14,9 @@ func TestHistoriesOfEarlierReleasesGiveTheirOwnResults(t *testing.T) {
 		coverage Coverage
 		values   []float64
 	}{
-		"c525ea2": {Coverage{144, 2, 4, 35, 5, 3, 1, 2}, []float64{3.206, 414.513, 0.308}},
-		"a457f88": {Coverage{155, 2, 4, 48, 7, 5, 1, 2}, []float64{3.114, 770.417, 0.110}},
+		"c525ea2":  {Coverage{144, 2, 4, 35, 5, 3, 1, 2}, []float64{3.206, 414.513, 0.308}},
+		"a457f88":  {Coverage{155, 2, 4, 48, 7, 5, 1, 2}, []float64{3.114, 770.417, 0.110}},
+		"cea17701": {Coverage{153, 2, 4, 46, 6, 4, 1, 2}, []float64{3.133, 714.259, 0.222}},
 	} {
 		file, err := os.Open("testdata/" + commit + ".jsonl.gz")
 		require.NoError(t, err)

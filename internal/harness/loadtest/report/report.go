@@ -29,6 +29,8 @@ type Report struct {
 	Coverage              Coverage `json:"coverage"`
 	history.Summary
 	Cohorts []metrics.Cohort `json:"cohorts"`
+	// Recoveries is nil if no session has stalled while the network could carry video.
+	Recoveries *metrics.RecoverySummary `json:"recoveries,omitempty"`
 }
 
 // Build returns the report on the results of all sessions of a run.
@@ -37,10 +39,11 @@ func Build(run *history.Run, results *Results, summary *history.Summary) *Report
 		Run:                   *run,
 		Expectations:          metrics.EvaluateExpectations(run.Expectations, results.Measurements),
 		StandbyCoverage:       computeStandbyCoverage(results.Measurements),
-		EvaluatedSessionCount: len(results.Measurements),
+		EvaluatedSessionCount: results.countSessions(),
 		Coverage:              results.Coverage,
 		Summary:               *summary,
-		Cohorts:               metrics.ListCohorts(results.Measurements),
+		Cohorts:               metrics.ListCohorts(results.Measurements, summary.LaggedSessions),
+		Recoveries:            metrics.SummarizeRecoveries(results.Measurements),
 	}
 	report.Run.Expectations = nil // Each result repeats its definition.
 	for _, invariant := range check.Invariants {
@@ -60,10 +63,10 @@ func Build(run *history.Run, results *Results, summary *history.Summary) *Report
 	return report
 }
 
-// PassesChecks reports whether every session was evaluated, and every invariant
+// PassesChecks reports whether every session was evaluated, and the admission budget, every invariant
 // and every promise and floor expectation holds.
 func (r *Report) PassesChecks() bool {
-	passes := r.EvaluatedSessionCount == r.Run.SessionCount
+	passes := r.EvaluatedSessionCount == r.Run.SessionCount && !r.exceedsBudget()
 	for _, invariant := range r.Invariants {
 		passes = passes && invariant.ViolationCount == 0
 	}
@@ -71,6 +74,12 @@ func (r *Report) PassesChecks() bool {
 		passes = passes && (expectation.Passed || expectation.Basis == scenario.BasisGoal)
 	}
 	return passes
+}
+
+// exceedsBudget judges the grants of all leaders and relays together. It allows for 50 ms of error between their logs' clocks.
+func (r *Report) exceedsBudget() bool {
+	const tolerance = 1.05
+	return r.Run.AdmissionPerSecond > 0 && r.PeakAdmissionsPerSecond > max(r.Run.AdmissionPerSecond, 1)*tolerance
 }
 
 func computeStandbyCoverage(measurements []metrics.Measurement) float64 {

@@ -104,6 +104,29 @@ func TestRunWithOverloadedGeneratorDoesNotPass(t *testing.T) {
 	require.Contains(t, captureOutput(t, overloaded.WriteText), "\nINVALID")
 }
 
+func TestInvalidRunSeparatesTheSessionsOfWorkersThatLagged(t *testing.T) {
+	b := historytest.NewBuilder()
+	var results report.Results
+	for _, b.ID = range []string{"s1", "s2", "s10"} {
+		require.NoError(t, results.AddSession(b.Run, b.Session))
+	}
+	summary := &history.Summary{GeneratorOverloaded: true, LaggedSessions: []string{"s2", "s10"}}
+	require.Regexp(t, `generator lagged +2 .*\n +generator timely +1 `, captureOutput(t, report.Build(b.Run, &results, summary).WriteText))
+	require.NotContains(t, captureOutput(t, report.Build(b.Run, &results, &history.Summary{}).WriteText), "generator timely")
+}
+
+func TestRunAboveTheAdmissionBudgetFails(t *testing.T) {
+	b := historytest.NewBuilder()
+	b.Run.AdmissionPerSecond = 4
+	var results report.Results
+	require.NoError(t, results.AddSession(b.Run, b.Session))
+	require.True(t, report.Build(b.Run, &results, &history.Summary{PeakAdmissionsPerSecond: 4}).Passed)
+
+	exceeded := report.Build(b.Run, &results, &history.Summary{PeakAdmissionsPerSecond: 5})
+	require.False(t, exceeded.Passed)
+	require.Regexp(t, `FAIL +admissions in one second +5 +<= 4`, captureOutput(t, exceeded.WriteText))
+}
+
 func TestJSONContract(t *testing.T) {
 	result := evaluateSession(t, newFrozenSession(scenario.BasisGoal))
 	encoded := captureOutput(t, result.WriteJSON)

@@ -45,14 +45,19 @@ type Coverage struct {
 
 // AddSession checks and measures one session, and keeps no reference to its records.
 func (r *Results) AddSession(run *history.Run, recorded *history.Session) error {
-	session, err := analysis.Analyze(run, recorded)
+	legs, err := analysis.AnalyzeLegs(run, recorded)
 	if err != nil {
 		return err
 	}
-	measurement, err := metrics.MeasureSession(session)
-	if err != nil {
-		return err
+	for _, leg := range legs {
+		if err := r.addLeg(leg); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (r *Results) addLeg(session *analysis.Session) error {
 	invariants := map[int]InvariantResult{}
 	for _, violation := range check.FindViolations(session) {
 		previous := invariants[violation.Invariant]
@@ -60,10 +65,26 @@ func (r *Results) AddSession(run *history.Run, recorded *history.Session) error 
 			ViolationCount: previous.ViolationCount + 1, Examples: append(previous.Examples, violation),
 		}
 	}
-	r.Merge(&Results{
-		[]metrics.Measurement{measurement}, metrics.CountStatuses(session), invariants, measureCoverage(session),
-	})
+	results := &Results{Invariants: invariants, Coverage: measureCoverage(session)}
+	if session.IsViewer() {
+		measurement, err := metrics.MeasureSession(session)
+		if err != nil {
+			return err
+		}
+		results.Measurements, results.StatusCounts = []metrics.Measurement{measurement}, metrics.CountStatuses(session)
+	}
+	r.Merge(results)
 	return nil
+}
+
+// countSessions counts a group call once.
+func (r *Results) countSessions() (count int) {
+	for _, measurement := range r.Measurements {
+		if measurement.Viewer <= 1 {
+			count++
+		}
+	}
+	return count
 }
 
 // Merge adds the results of other sessions of the same run.

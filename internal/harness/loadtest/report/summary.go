@@ -15,6 +15,11 @@ func (r *Report) listSummaryTables() []table {
 
 func (r *Report) buildFailureTable() table {
 	result := table{Title: "What failed", Header: []string{"result", "check", "value", "bound", "worst sessions"}}
+	if r.exceedsBudget() {
+		result.Rows = append(result.Rows, []string{
+			"FAIL", "admissions in one second", fmt.Sprint(r.PeakAdmissionsPerSecond), fmt.Sprint("<= ", r.Run.AdmissionPerSecond), "",
+		})
+	}
 	for _, invariant := range r.Invariants {
 		if invariant.ViolationCount == 0 {
 			continue

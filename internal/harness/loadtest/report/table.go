@@ -68,7 +68,9 @@ func (r *Report) listFacts() []string {
 }
 
 func (r *Report) listDetailTables() []table {
-	return omitEmptyTables(r.buildCohortTable(), r.buildExpectationTable(), r.buildInvariantTable())
+	return omitEmptyTables(
+		r.buildPhaseTable(), r.buildWaitTable(), r.buildCohortTable(), r.buildExpectationTable(), r.buildInvariantTable(),
+	)
 }
 
 func omitEmptyTables(tables ...table) []table {

@@ -40,10 +40,14 @@ func WriteDetailedTimeline(output io.Writer, run *history.Run, session *history.
 }
 
 func writeTimeline(output io.Writer, run *history.Run, recorded *history.Session, isDetailed bool) error {
-	session, err := analysis.Analyze(run, recorded)
-	if err != nil {
-		return err
+	legs, err := analysis.AnalyzeLegs(run, recorded)
+	for index := 0; err == nil && index < len(legs); index++ {
+		err = writeLegTimeline(output, legs[index], isDetailed)
 	}
+	return err
+}
+
+func writeLegTimeline(output io.Writer, session *analysis.Session, isDetailed bool) error {
 	t := &timeline{Session: session, isDetailed: isDetailed}
 	t.addVideo()
 	if isDetailed {
@@ -63,7 +67,7 @@ func writeTimeline(output io.Writer, run *history.Run, recorded *history.Session
 	for _, entry := range t.entries {
 		fmt.Fprintf(&text, "%10.3f s  %-9s %s\n", entry.at.Seconds(), entry.source, entry.text)
 	}
-	_, err = text.WriteTo(output)
+	_, err := text.WriteTo(output)
 	return err
 }
 

@@ -80,3 +80,14 @@ func (v value) readDistribution(minimum, maximum float64) Distribution {
 		return newZipf(parameters[0].readInteger(1, min(maximum, maxZipfCount)), parameters[1].readNumber(0, 100))
 	}
 }
+
+// readIntegerDistribution reads a distribution whose draws, rounded down, are from 1 to count.
+func (v value) readIntegerDistribution(count int, expected string) Distribution {
+	// Only a constant reaches the upper bound.
+	distribution := v.readDistribution(1, float64(count+1))
+	weights, _ := distribution.(zipf)
+	if number, _ := distribution.(constant); int(number) > count || len(weights) > count {
+		v.failExpecting(expected)
+	}
+	return distribution
+}

@@ -23,6 +23,9 @@ const (
 	NodeCrash     Kind = "node_crash"
 	NodePause     Kind = "node_pause"
 	NodeLoss      Kind = "node_loss"
+	NodeDelay     Kind = "node_delay"
+	NodeKill      Kind = "node_kill"
+	NodeDrain     Kind = "node_drain"
 )
 
 // isLinkEvent reports whether the kind acts on link instances.
@@ -37,7 +40,7 @@ func (k Kind) IsNodeEvent() bool { return strings.HasPrefix(string(k), "node_") 
 // isInstant reports whether the kind has no duration.
 func (k Kind) isInstant() bool { return k == LinkReaddress || k == PeerFileEdit || k == PeerAction }
 
-// Side is one of the two peers of a session.
+// Side is one peer of a session. See [GetParticipantSide] for the further experts of a group call.
 type Side string
 
 // The sides of a session.
@@ -61,6 +64,8 @@ const (
 	CancelTransfer Action = "cancel_transfer"
 	Leave          Action = "leave"
 	Open           Action = "open"
+	// Remove is an operator's removal of an expert from a group call.
+	Remove Action = "remove"
 )
 
 // Role is the role of the nodes that a node event acts on.
@@ -71,7 +76,10 @@ const (
 	RoleSignaling Role = "signaling"
 	RoleRelay     Role = "relay"
 	RoleRegistry  Role = "registry"
+	RoleSFU       Role = "sfu"
 	RoleAll       Role = "all"
+	// RoleStorage is the bucket of the SFUs. RoleAll does not include it.
+	RoleStorage Role = "storage"
 )
 
 // Disk is what a signaling node finds when it starts after a [NodeCrash].
@@ -100,6 +108,8 @@ type Event struct {
 	// Target and Side select the sites and peers of a link or peer event.
 	Target string
 	Side   Side
+	// ExpertNumber, if not 0, selects one expert of each session.
+	ExpertNumber int
 	// LinkName is empty if a link event acts on all links of the side.
 	LinkName string
 	// Blocked holds, per [Direction], the paths that a [LinkDown] event drops.
@@ -118,7 +128,9 @@ type Event struct {
 	// TowardPeers is false if a [NodeLoss] event acts toward the other nodes.
 	TowardPeers bool
 	Loss        float64
-	Disk        Disk
+	// Delay is what a [NodeDelay] event adds to each packet between the nodes and a peer.
+	Delay time.Duration
+	Disk  Disk
 
 	linkValues override[Link]
 	peerValues override[PeerState]
@@ -134,7 +146,7 @@ func (p *parser) readEvent(v value) Event {
 	o := v.readObject()
 	defer o.checkKeys()
 	event := Event{Kind: readEnum(o.getRequired("kind"), LinkDown, LinkSet, LinkReaddress, LinkMove,
-		PeerCrash, PeerPause, PeerSet, PeerFileEdit, PeerAction, NodeCrash, NodePause, NodeLoss)}
+		PeerCrash, PeerPause, PeerSet, PeerFileEdit, PeerAction, NodeCrash, NodePause, NodeLoss, NodeDelay, NodeKill, NodeDrain)}
 	// Which other keys are known depends on the kind.
 	o.checkMissingKeys()
 	p.readTiming(o, &event)
@@ -144,6 +156,9 @@ func (p *parser) readEvent(v value) Event {
 	}
 	event.Target = p.readSetName(o.getRequired("target"))
 	event.Side = readEnum(o.getOrDefault("side", string(Field)), Field, Expert)
+	if event.Side == Expert {
+		event.ExpertNumber = o.getOptional("expert").readInteger(1, maxExpertCount)
+	}
 	if event.Kind.isLinkEvent() {
 		event.LinkName = p.readEventLink(o.getOptional("link"), event.Side)
 	}
@@ -161,7 +176,10 @@ func (p *parser) readEvent(v value) Event {
 		event.peerValues = readPeerValues(o.getRequired("values").readObject())
 	case PeerAction:
 		event.Action = readEnum(o.getRequired("action"), PauseVideo, ResumeVideo, Mute, Unmute,
-			SendFile, PauseTransfer, ResumeTransfer, CancelTransfer, Leave, Open)
+			SendFile, PauseTransfer, ResumeTransfer, CancelTransfer, Leave, Open, Remove)
+		if event.Action == Remove && (event.Side != Expert || !p.scenario.HasGroupCalls()) {
+			v.failf("only an expert of a group call can be removed")
+		}
 		if event.Action == SendFile {
 			event.SizeBytes = o.getRequired("size_bytes").readDistribution(0, maxSizeBytes)
 		}
@@ -188,7 +206,7 @@ func (p *parser) readEventLink(v value, side Side) string {
 	name := p.readLinkName(v)
 	hasLink := func(group Group) bool {
 		if side == Expert {
-			return group.ExpertLink == name
+			return slices.Contains(group.ExpertLinks, name)
 		}
 		return slices.Contains(group.FieldLinks, name)
 	}
@@ -225,15 +243,33 @@ func readPeerValues(o *object) override[PeerState] {
 }
 
 func (p *parser) readNodeKeys(o *object, event *Event) {
-	event.Role = readEnum(o.getRequired("role"), RoleSignaling, RoleRelay, RoleRegistry, RoleAll)
+	event.Role = readEnum(o.getRequired("role"), RoleSignaling, RoleRelay, RoleRegistry, RoleSFU, RoleAll, RoleStorage)
+	switch {
+	case (event.Role == RoleSFU || event.Role == RoleStorage) && p.scenario.Cluster.SFUCount == 0:
+		o.failf("the cluster has no SFU")
+	case event.Role == RoleStorage && event.Kind != NodeCrash:
+		o.failf("only %s acts on the role storage", NodeCrash)
+	case event.Role != RoleSFU && (event.Kind == NodeKill || event.Kind == NodeDrain):
+		o.failf("%s acts only on the role sfu", event.Kind)
+	}
 	event.Region = p.readRegionNumber(o.getOptional("region"))
 	event.Share = o.getRequired("share").readShare()
 	event.PickBusiest = readEnum(o.getOrDefault("pick", "random"), "random", "busiest") == "busiest"
 	if event.Kind == NodeCrash {
 		event.Disk = readEnum(o.getOrDefault("disk", string(DiskKept)), DiskKept, DiskEmpty, DiskOld)
 	}
+	if event.Kind == NodeDelay {
+		event.Delay = o.getRequired("delay_ms").readMilliseconds()
+	}
 	if event.Kind == NodeLoss {
 		event.TowardPeers = readEnum(o.getRequired("toward"), "peers", "nodes") == "peers"
 		event.Loss = o.getRequired("loss").readShare()
 	}
+}
+
+// ChangesDisk reports whether a [PeerSet] event makes a disk slow or unwritable.
+func (e *Event) ChangesDisk() bool {
+	state := PeerState{Writable: true}
+	e.peerValues.apply(&state)
+	return !state.Writable || state.SyncDelay > 0
 }

@@ -17,6 +17,7 @@ const (
 	FreshRatio        Metric = "fresh_ratio"
 	FrameDelay        Metric = "frame_delay_ms"
 	VideoKbps         Metric = "video_kbps"
+	ThumbnailTime     Metric = "thumbnail_s"
 	HealthyRatio      Metric = "healthy_ratio"
 	DegradedRatio     Metric = "degraded_ratio"
 	Restarts          Metric = "restarts"
@@ -72,7 +73,7 @@ func (p *parser) readExpectation(v value) Expectation {
 		Metric: readEnum(o.getRequired("metric"), ExcessFreeze, Stall, FreshRatio, FrameDelay, VideoKbps,
 			HealthyRatio, DegradedRatio, Restarts, AdmissionRequests, JoinTime, RelayedRatio, OverheadRatio,
 			SavedKbps, SaveGap, GoodputRatio, Completed, Failed, GapTime, LongestGap, LinkBytes,
-			WordsHeardRatio, WordsTimelyRatio, SpeechDelay),
+			WordsHeardRatio, WordsTimelyRatio, SpeechDelay, ThumbnailTime),
 		Target: p.readSetName(o.getOrDefault("target", AllSet)),
 		Window: p.readWindow(o.getOptional("window_s")),
 		Basis:  readEnum(o.getRequired("basis"), BasisPromise, BasisFloor, BasisGoal),

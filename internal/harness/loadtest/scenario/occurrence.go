@@ -21,8 +21,9 @@ type Occurrence struct {
 	Interval
 	// Link is the index of the link instance of a link event.
 	Link int
-	// Session is the session of a peer event, whose peer is Event.Side.
+	// Session and Side are the peer of a peer event.
 	Session int
+	Side    Side
 	// SizeBytes is the file size of a [SendFile] action.
 	SizeBytes int64
 }
@@ -55,7 +56,9 @@ func (p *Plan) expandEvents() error {
 	for index := range p.Scenario.Events {
 		event := &p.Scenario.Events[index]
 		for _, target := range p.listTargets(event) {
-			p.addOccurrences(event, target)
+			for _, side := range p.listEventSides(event, target) {
+				p.addOccurrences(event, target, side)
+			}
 			if len(p.Occurrences) > maxOccurrenceCount {
 				return fmt.Errorf("events[%d]: targets times repeat exceed the limit of %d occurrences", index, maxOccurrenceCount)
 			}
@@ -69,7 +72,7 @@ func (p *Plan) expandEvents() error {
 		case event.Kind.isLinkEvent():
 			p.linkOccurrences[occurrence.Link] = append(p.linkOccurrences[occurrence.Link], occurrence)
 		case event.Kind.isPeerEvent():
-			key := peerKey{occurrence.Session, event.Side}
+			key := peerKey{occurrence.Session, occurrence.Side}
 			p.peerOccurrences[key] = append(p.peerOccurrences[key], occurrence)
 		}
 	}
@@ -89,8 +92,12 @@ func (p *Plan) listTargets(event *Event) []int {
 	return sessions
 }
 
-func (p *Plan) addOccurrences(event *Event, session int) {
-	random := p.NewRandom("event", event.Index, session)
+func (p *Plan) addOccurrences(event *Event, session int, side Side) {
+	labels := []any{"event", event.Index, session}
+	if side != event.Side {
+		labels = append(labels, string(side))
+	}
+	random := p.NewRandom(labels...)
 	start := event.At + convertSeconds(random.Float64()*event.Spread.Seconds())
 	for repetition := 0; repetition < event.RepeatCount && start < p.Scenario.Duration; repetition++ {
 		occurrence := Occurrence{Event: event, Repetition: repetition, Interval: Interval{start, clock.Never}}
@@ -103,9 +110,9 @@ func (p *Plan) addOccurrences(event *Event, session int) {
 			occurrence.SizeBytes = int64(event.SizeBytes.Draw(random))
 		}
 		if event.Kind.isLinkEvent() {
-			p.addLinkOccurrences(occurrence, p.ListLinks(session, event.Side))
+			p.addLinkOccurrences(occurrence, p.ListLinks(session, side))
 		} else {
-			occurrence.Session = session
+			occurrence.Session, occurrence.Side = session, side
 			p.Occurrences = append(p.Occurrences, &occurrence)
 		}
 		start += event.Period

@@ -118,10 +118,14 @@ func (p *parser) readScenario(o *object) {
 func readCluster(o *object, regions Regions) (cluster Cluster) {
 	defer o.checkKeys()
 	if signaling, relays := regions.ListNodeRegions(); len(regions) > 0 {
-		cluster.SignalingCount, cluster.RelayCount = len(signaling), len(relays)
+		cluster.SignalingCount, cluster.RelayCount, cluster.SFUCount = len(signaling), len(relays), len(regions.ListSFURegions())
 	} else {
 		cluster.SignalingCount = o.getRequired("signaling").readInteger(1, maxNodeCount)
 		cluster.RelayCount = o.getRequired("relay").readInteger(1, maxNodeCount)
+		cluster.SFUCount = o.getOptional("sfu").readInteger(0, maxNodeCount)
+	}
+	if cluster.SFUCount > 0 {
+		cluster.SFULegCount = o.getRequired("sfu_legs").readInteger(1+maxExpertCount, maxSessionCount)
 	}
 	cluster.AdmissionPerSecond = o.getRequired("admission_per_s").readNumber(0.001, maxRate)
 	cluster.RelayMbps = o.getRequired("relay_mbps").readNumber(0.001, maxRate)
@@ -167,12 +171,12 @@ func (p *parser) readGroup(name string, o *object) Group {
 		SessionCount:   o.getRequired("sessions").readInteger(1, maxSessionCount),
 		SiteSize:       o.getOrDefault("site_size", "1").readDistribution(1, maxSessionCount),
 		FieldLinks:     readList(fieldLinks, p.readLinkName),
-		ExpertLink:     p.readLinkName(o.getRequired("expert_link")),
 		RelayOnlyShare: o.getOptional("relay_only").readShare(),
 		Region:         p.readRegionDistribution(o.getOptional("region")),
 		ExpertRegion:   p.readRegionDistribution(o.getOptional("expert_region")),
 		JoinAtSeconds:  o.getOptional("join_at_s").readDistribution(0, maxSeconds),
 	}
+	p.readExperts(o, &group)
 	if len(group.FieldLinks) == 0 || len(group.FieldLinks) > maxFieldLinkCount {
 		fieldLinks.failExpecting(fmt.Sprintf("1 to %d link names", maxFieldLinkCount))
 	}

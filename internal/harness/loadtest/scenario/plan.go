@@ -53,11 +53,12 @@ type Site struct {
 	TraceOffset float64
 }
 
-// Session is one field peer and one expert peer.
+// Session is one field peer and one expert peer, or a group call.
 type Session struct {
-	Index      int
-	Site       int
-	ExpertLink int
+	Index int
+	Site  int
+	// ExpertLinks has the link of each expert.
+	ExpertLinks []int
 	// Initial sessions join before time 0, the others at JoinAt.
 	Initial bool
 	JoinAt  time.Duration
@@ -71,6 +72,8 @@ type LinkInstance struct {
 	Name string
 	Site int
 	Side Side
+	// Region, if not 0, replaces that of the site's experts.
+	Region int
 }
 
 // ParsePlan parses a scenario and expands it at scale factor 1.
@@ -118,7 +121,10 @@ func (c Cluster) applyScale(scale float64, regions Regions) Cluster {
 	if signaling, relays := regions.ListNodeRegions(); len(regions) > 0 {
 		signalingCount, relayCount = len(signaling), len(relays)
 	}
+	sfuCount, sfuLegCount := c.scaleSFUs(scale, regions)
 	return Cluster{
+		SFUCount:           sfuCount,
+		SFULegCount:        sfuLegCount,
 		SignalingCount:     signalingCount,
 		RelayCount:         relayCount,
 		AdmissionPerSecond: c.AdmissionPerSecond * scale,
@@ -184,23 +190,24 @@ func (p *Plan) addGroup(group *Group) {
 
 func (p *Plan) addSite(group *Group, sessionCount int) {
 	site := Site{Index: len(p.Sites), Group: group}
-	addLink := func(name string, side Side) int {
-		p.Links = append(p.Links, LinkInstance{Name: name, Site: site.Index, Side: side})
-		return len(p.Links) - 1
-	}
 	for _, name := range group.FieldLinks {
-		site.FieldLinks = append(site.FieldLinks, addLink(name, Field))
+		site.FieldLinks = append(site.FieldLinks, p.addLink(LinkInstance{Name: name, Site: site.Index, Side: Field}))
 	}
 	for range sessionCount {
 		site.Sessions = append(site.Sessions, len(p.Sessions))
 		p.Sessions = append(p.Sessions, Session{
-			Index:      len(p.Sessions),
-			Site:       site.Index,
-			ExpertLink: addLink(group.ExpertLink, Expert),
-			Initial:    group.JoinAtSeconds == nil,
+			Index:       len(p.Sessions),
+			Site:        site.Index,
+			ExpertLinks: p.addExpertLinks(&site, len(p.Sessions)),
+			Initial:     group.JoinAtSeconds == nil,
 		})
 	}
 	p.Sites = append(p.Sites, site)
+}
+
+func (p *Plan) addLink(link LinkInstance) (index int) {
+	p.Links = append(p.Links, link)
+	return len(p.Links) - 1
 }
 
 // ListInitialSessions returns the sessions that join before time 0, in the order in which they do.
@@ -214,8 +221,8 @@ func (p *Plan) GetSite(session int) *Site { return &p.Sites[p.Sessions[session].
 
 // ListLinks returns the indexes of a peer's link instances, in order of preference.
 func (p *Plan) ListLinks(session int, side Side) []int {
-	if side == Expert {
-		return []int{p.Sessions[session].ExpertLink}
+	if side != Field {
+		return []int{p.Sessions[session].ExpertLinks[side.GetNumber()-1]}
 	}
 	return p.GetSite(session).FieldLinks
 }

@@ -11,7 +11,7 @@ const maxRegionCount = 16
 
 // Region is one data centre of the core network. Regions are numbered from 1, in file order.
 type Region struct {
-	SignalingCount, RelayCount int
+	SignalingCount, RelayCount, SFUCount int
 	// RoundTrips has the round trip to each earlier region.
 	RoundTrips []time.Duration
 }
@@ -47,6 +47,7 @@ func (r Regions) applyScale(scale float64) Regions {
 	for index, region := range r {
 		scaled[index].SignalingCount = scaleUp(region.SignalingCount, scale)
 		scaled[index].RelayCount = scaleUp(region.RelayCount, scale)
+		scaled[index].SFUCount = scaleUp(region.SFUCount, scale)
 	}
 	signaling, relays := scaled.ListNodeRegions()
 	scaled[0].SignalingCount += max(minNodeCount-len(signaling), 0)
@@ -62,6 +63,7 @@ func readRegions(v value) Regions {
 		region := Region{
 			SignalingCount: o.getRequired("signaling").readInteger(0, maxNodeCount),
 			RelayCount:     o.getRequired("relay").readInteger(0, maxNodeCount),
+			SFUCount:       o.getOptional("sfu").readInteger(0, maxNodeCount),
 			RoundTrips:     readList(o.getOptional("rtt_ms"), value.readMilliseconds),
 		}
 		if len(region.RoundTrips) != earlierCount {
@@ -84,13 +86,7 @@ func (p *parser) readRegionDistribution(v value) Distribution {
 	if count == 0 {
 		return v.readDistribution(0, maxRegion)
 	}
-	// Draws are rounded down, and only a constant reaches the upper bound.
-	distribution := v.readDistribution(1, float64(count+1))
-	weights, _ := distribution.(zipf)
-	if number, _ := distribution.(constant); int(number) > count || len(weights) > count {
-		v.failExpecting(fmt.Sprintf("a region from 1 to %d", count))
-	}
-	return distribution
+	return v.readIntegerDistribution(count, fmt.Sprintf("a region from 1 to %d", count))
 }
 
 // readRegionNumber returns 0 if v is absent.

@@ -35,6 +35,8 @@ type Cluster struct {
 	AdmissionPerSecond float64
 	// RelayMbps is the egress limit of each relay.
 	RelayMbps float64
+	// SFUCount is 0 without group calls. SFULegCount is the limit of each SFU.
+	SFUCount, SFULegCount int
 }
 
 // Video describes the stream of every field peer.
@@ -49,10 +51,12 @@ type Video struct {
 type Group struct {
 	Name string
 	// SessionCount is the count at scale factor 1.
-	SessionCount   int
-	SiteSize       Distribution
-	FieldLinks     []string
-	ExpertLink     string
+	SessionCount int
+	SiteSize     Distribution
+	FieldLinks   []string
+	// ExpertLinks holds the equally likely links of an expert. ExpertCount is nil unless the sessions are group calls.
+	ExpertLinks    []string
+	ExpertCount    Distribution
 	RelayOnlyShare float64
 	// Region is nil if the scenario's applies. ExpertRegion is nil if the experts are in the site's region.
 	Region, ExpertRegion Distribution

@@ -37,9 +37,10 @@ func (p *Plan) ResolveLinkState(link int, instant time.Duration) LinkState {
 	instance := p.Links[link]
 	state := LinkState{Link: p.Scenario.Links[instance.Name], Region: p.Sites[instance.Site].Region}
 	if instance.Side == Expert {
-		state.Region = p.Sites[instance.Site].ExpertRegion
+		state.Region = cmp.Or(instance.Region, p.Sites[instance.Site].ExpertRegion)
 	}
-	if p.Sites[instance.Site].RelayOnly {
+	// The experts of a group call have routes of their own to the SFU.
+	if site := &p.Sites[instance.Site]; site.RelayOnly && (instance.Side == Field || !site.Group.HasGroupCalls()) {
 		state.Blocked = [2]Path{PathDirect, PathDirect}
 	}
 	for _, occurrence := range p.ListLinkOccurrences(link) {

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,4 +51,22 @@ func FuzzCountBeforeInvertsGetPosition(f *testing.F) {
 			require.Less(t, parsed.GetPosition(count-1), position)
 		}
 	})
+}
+
+func TestGeneratedFadesPauseBothDirectionsOnlyAfterTheFirstFade(t *testing.T) {
+	const firstFadeAt, duration = 20 * time.Second, 5 * time.Minute
+	fades := Fades{UpRate: 1e6, DownRate: 2e6, MeanInterval: 15 * time.Second, MaxDuration: 20 * time.Second, MaxPause: 5 * time.Second}
+	up, down := fades.Generate(rand.New(rand.NewPCG(1, 1)), firstFadeAt, duration)
+	for generated, rate := range map[*Trace]float64{up: fades.UpRate, down: fades.DownRate} {
+		require.Equal(t, duration, generated.GetPeriod())
+		require.InEpsilon(t, rate, float64(generated.CountBefore(firstFadeAt))*OpportunityBytes*8/firstFadeAt.Seconds(), 0.4)
+		pauseCount := 0
+		for index := range generated.CountBefore(duration) {
+			if start := generated.GetPosition(index); generated.GetPosition(index+1)-start > time.Second {
+				require.Greater(t, start, firstFadeAt-time.Second)
+				pauseCount++
+			}
+		}
+		require.Greater(t, pauseCount, 5)
+	}
 }

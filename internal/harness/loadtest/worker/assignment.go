@@ -36,6 +36,11 @@ type Target struct {
 	RelayNetworks []netip.Prefix
 	// Nodes has all nodes of a cluster with regions.
 	Nodes []localcluster.Endpoint
+	// SFUs and ShardCount serve group calls.
+	SFUs       []localcluster.Endpoint
+	ShardCount int
+	// StorageDirectory holds their files.
+	StorageDirectory string
 }
 
 // FormatSessionID returns the ID of the plan's session with the given index.
@@ -43,10 +48,7 @@ func (a *Assignment) FormatSessionID(index int) string { return a.SessionPrefix 
 
 // newClassifier returns the function that tells the shaper what is at a remote address.
 func (a *Assignment) newClassifier() func(netip.AddrPort) scenario.Path {
-	relays := map[netip.Addr][]localcluster.Endpoint{}
-	for _, relay := range a.Target.Relays {
-		relays[relay.Base.Addr()] = append(relays[relay.Base.Addr()], relay)
-	}
+	relays, sfus := localcluster.GroupByAddress(a.Target.Relays), localcluster.GroupByAddress(a.Target.SFUs)
 	// The signaling nodes of an existing cluster can be inside RelayNetworks.
 	signaling := map[netip.AddrPort]bool{}
 	for _, text := range a.Target.URLs {
@@ -59,7 +61,8 @@ func (a *Assignment) newClassifier() func(netip.AddrPort) scenario.Path {
 		switch address := remote.Addr(); {
 		case slices.ContainsFunc(relays[address], func(relay localcluster.Endpoint) bool { return relay.Contains(remote) }):
 			return scenario.PathRelay
-		case a.PeerNetwork.Contains(address) && !signaling[remote]:
+		case a.PeerNetwork.Contains(address) && !signaling[remote],
+			slices.ContainsFunc(sfus[address], func(sfu localcluster.Endpoint) bool { return sfu.Contains(remote) }):
 			return scenario.PathDirect
 		case slices.ContainsFunc(a.Target.RelayNetworks, func(network netip.Prefix) bool {
 			return network.Contains(address)

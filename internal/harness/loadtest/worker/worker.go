@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -123,7 +124,8 @@ func (s *service) Prepare(assignment Assignment, _ *subprocess.Empty) error {
 	s.listLabels = sync.OnceValue(func() []history.Labels { return history.ListLabels(plan) })
 	s.environment = &peer.Environment{
 		Plan: plan, Shaper: shaper, Clock: clock.NewSystem(), URLs: assignment.Target.URLs, TLS: tlsConfig, Keys: keys,
-		Directory: s.directory, SkipDeviceSync: assignment.SkipPeerSync,
+		StorageDirectory: assignment.Target.StorageDirectory,
+		ShardCount:       assignment.Target.ShardCount, Directory: s.directory, SkipDeviceSync: assignment.SkipPeerSync,
 	}
 	s.stopPeers = sync.OnceValue(func() error {
 		s.visitSessions((*peer.Session).Stop)
@@ -151,7 +153,7 @@ type Progress struct {
 	RecentLag time.Duration
 	// JoinedCount is the number of sessions that have decoded a frame.
 	JoinedCount int
-	// StatusCounts counts the sessions that have started, by the expert's status.
+	// StatusCounts counts the experts that run, by status.
 	StatusCounts map[wire.Status]int
 }
 
@@ -165,9 +167,7 @@ func (s *service) GetProgress(_ subprocess.Empty, progress *Progress) error {
 		if session.HasDecoded() {
 			progress.JoinedCount++
 		}
-		if status, started := session.GetStatus(); started {
-			progress.StatusCounts[status]++
-		}
+		session.CountStatuses(progress.StatusCounts)
 	}
 	return s.environment.GetFailure()
 }
@@ -182,11 +182,16 @@ func (s *service) Start(delay time.Duration, _ *subprocess.Empty) error {
 	return nil
 }
 
-// SetNodeLosses replaces the loss between nodes and all peers.
+// SetNodeLosses replaces the loss and the added delay between nodes and all peers.
 func (s *service) SetNodeLosses(losses []localcluster.EndpointLoss, _ *subprocess.Empty) error {
 	s.environment.Shaper.SetRemoteLoss(func(remote netip.AddrPort) float64 {
-		return localcluster.FindLoss(losses, remote)
+		return localcluster.FindLoss(losses, remote).Loss
 	})
+	var getDelay func(netip.AddrPort) time.Duration
+	if slices.ContainsFunc(losses, func(entry localcluster.EndpointLoss) bool { return entry.Delay > 0 }) {
+		getDelay = func(remote netip.AddrPort) time.Duration { return localcluster.FindLoss(losses, remote).Delay }
+	}
+	s.environment.Shaper.SetRemoteDelay(getDelay)
 	return nil
 }
 
@@ -208,9 +213,16 @@ type EvaluationRequest struct {
 
 // SessionRequest is what only the coordinator knows of a session.
 type SessionRequest struct {
-	Index         int
-	Registry      *history.RegistryState
+	Index int
+	// Legs has one entry for a session between two people.
+	Legs          []LegRequest
 	ReturnHistory bool
+}
+
+// LegRequest holds the fields of a [history.Description] that only the coordinator knows.
+type LegRequest struct {
+	Registry  *history.RegistryState
+	RemovedAt *time.Duration
 }
 
 // Evaluation is the reply to an [EvaluationRequest].
@@ -228,10 +240,11 @@ func (s *service) Evaluate(request EvaluationRequest, reply *Evaluation) error {
 		index := selected.Index
 		labels := s.listLabels()[index]
 		labels.Transport = string(s.profiles[index].Transport)
-		session := s.sessions[index].Finish(history.Description{
-			ID: s.assignment.FormatSessionID(index), Labels: labels,
-			Connections: connectivity.ListConnections(index), Registry: selected.Registry,
-		})
+		descriptions := history.DescribeLegs(plan, connectivity, index, s.assignment.FormatSessionID(index), labels)
+		for number, leg := range selected.Legs {
+			descriptions[number].Registry, descriptions[number].RemovedAt = leg.Registry, leg.RemovedAt
+		}
+		session := s.sessions[index].Finish(descriptions)
 		if err := reply.Results.AddSession(run, session); err != nil {
 			return err
 		}

@@ -108,12 +108,17 @@ func (w *Workload) listVariantSessions(plan *scenario.Plan) []int {
 	return plan.ListSessions(cmp.Or(w.VariantSet, scenario.AllSet))
 }
 
+// UsesWebRTCInCalls reports the transport of all group calls, since an SFU has only one.
+func (w *Workload) UsesWebRTCInCalls() bool { return w.WebRTCShare == 1 }
+
 // listProfiles returns the profile of each session of plan.
 func (w *Workload) listProfiles(plan *scenario.Plan) []peer.Profile {
 	profiles := slices.Repeat([]peer.Profile{{Transport: peer.UDP, ByteScale: w.ByteScale}}, len(plan.Sessions))
 	cohortSize := int(math.Round(w.WebRTCShare * float64(len(profiles))))
 	for _, index := range plan.NewRandom("webrtc").Perm(len(profiles))[:cohortSize] {
-		profiles[index] = peer.Profile{Transport: peer.WebRTC, ByteScale: 1}
+		if !plan.IsGroupCall(index) || w.UsesWebRTCInCalls() {
+			profiles[index] = peer.Profile{Transport: peer.WebRTC, ByteScale: 1}
+		}
 	}
 	for _, index := range w.listVariantSessions(plan) {
 		profiles[index].Variant = w.Variant

@@ -18,6 +18,9 @@ func (f file) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f file) WriteAt(data []byte, offset int64) (length int, err error) {
+	if f.disk.IsFull {
+		return 0, errInjected
+	}
 	err = f.disk.applyChange(func() {
 		f.extendTo(int(offset) + len(data))
 		length = copy(f.data[offset:], data)

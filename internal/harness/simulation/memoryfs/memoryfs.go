@@ -26,6 +26,8 @@ var errInjected = errors.New("memoryfs: injected I/O error")
 type Disk struct {
 	// FailureRatio is the probability that a modifying operation fails.
 	FailureRatio float64
+	// IsFull makes each write of data fail.
+	IsFull bool
 
 	random              *rand.Rand
 	names, durableNames map[string]*inode
@@ -68,10 +70,10 @@ func (d *Disk) Crash() {
 // ListPaths returns the paths of all files and directories, sorted.
 func (d *Disk) ListPaths() []string { return slices.Sorted(maps.Keys(d.names)) }
 
-// ReadDurable returns what would survive a power loss of the only file named baseName.
-func (d *Disk) ReadDurable(baseName string) (content []byte, found bool) {
+// ReadDurable returns what would survive a power loss of the only file whose path ends in the elements pathSuffix.
+func (d *Disk) ReadDurable(pathSuffix string) (content []byte, found bool) {
 	for path, node := range d.durableNames {
-		if filepath.Base(path) == baseName {
+		if strings.HasSuffix(filepath.ToSlash(path), "/"+pathSuffix) {
 			return node.synced, true
 		}
 	}

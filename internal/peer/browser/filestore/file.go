@@ -4,74 +4,81 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"io"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// file implements [store.File]. It closes entries early, because Chromium charges at least 1 MiB for each open one.
+// file implements [store.File].
 type file struct {
 	store                 Store
+	id                    wire.TransferID
 	data, digests, marker entry
 	info                  *wire.FileInfo
 	// epoch is the newest one accepted. The directory excludes other instances.
-	epoch wire.Epoch
-	// chunkDigests is the content of digests, with the digests of unsynced chunks added.
-	chunkDigests      []byte
-	durable, unsynced wire.Ranges
+	epoch   wire.Epoch
+	durable wire.Ranges
+	// wasMissing is true if the file had no digest when it was opened.
+	wasMissing bool
+	// unsynced holds the chunks of the next commit, by index.
+	unsynced map[uint32]chunk
 }
 
-// OpenFile opens or creates an incoming file, and returns the chunks that match their stored digests:
-// all, for a published file.
+type chunk struct {
+	data   []byte
+	digest [sha256.Size]byte
+}
+
+// OpenFile opens an incoming file, and returns the chunks that match their stored digests:
+// all, for a published file. It writes nothing, so it succeeds on full storage.
 func (s Store) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.FileInfo) (store.File, wire.Ranges, error) {
 	if err := info.Validate(); err != nil {
 		return nil, nil, err
 	}
 	f := &file{
 		data: s.getEntry(id, dataSuffix), digests: s.getEntry(id, digestsSuffix),
-		marker: s.getEntry(id, publishedSuffix), store: s, info: info, epoch: epoch,
-		chunkDigests: make([]byte, info.GetChunkCount()*sha256.Size),
+		marker: s.getEntry(id, publishedSuffix), store: s, id: id, info: info, epoch: epoch, unsynced: map[uint32]chunk{},
 	}
-	if err := errors.Join(f.findDurableChunks(), f.Close()); err != nil {
+	if err := f.findDurableChunks(); err != nil {
 		return nil, nil, err
 	}
 	return f, f.durable, nil
 }
 
 func (f *file) findDurableChunks() error {
-	if _, err := f.marker.ReadAt(nil, 0); !errors.Is(err, fs.ErrNotExist) {
-		f.durable = f.durable.Add(0, f.info.GetChunkCount())
-		return errors.Join(err, f.marker.Close())
-	}
-	if err := errors.Join(f.data.writeDurably(nil, 0), f.store.Directory.WriteAt(f.digests.name, nil, 0)); err != nil {
+	if isPublished, err := f.marker.isPresent(); isPublished || err != nil {
+		f.durable = f.info.ListChunks()
 		return err
 	}
-	digestsSize, err := f.digests.ReadAt(f.chunkDigests, 0)
-	if err != nil && !errors.Is(err, io.EOF) {
+	digests := make([]byte, f.info.GetChunkCount()*sha256.Size)
+	stored, err := f.digests.readAvailable(digests, 0)
+	if err != nil {
 		return err
 	}
+	f.wasMissing = len(stored) == 0
 	buffer := make([]byte, f.info.ChunkSize)
 	for index := range f.info.GetChunkCount() {
-		digest := [sha256.Size]byte(f.chunkDigests[index*sha256.Size:])
+		digest := [sha256.Size]byte(digests[index*sha256.Size:])
 		if digest == [sha256.Size]byte{} {
 			continue
 		}
-		length, err := f.data.ReadAt(buffer[:f.info.GetChunkLength(index)], f.info.GetChunkOffset(index))
-		if err != nil && !errors.Is(err, io.EOF) {
+		data, err := f.data.readAvailable(buffer[:f.info.GetChunkLength(index)], f.info.GetChunkOffset(index))
+		if err != nil {
 			return err
 		}
-		if sha256.Sum256(buffer[:length]) == digest {
+		if sha256.Sum256(data) == digest {
 			f.durable = f.durable.Add(index, index+1)
-		} else {
-			clear(f.chunkDigests[index*sha256.Size:][:sha256.Size])
 		}
 	}
-	// After a failed flush the digests are only in the page cache, until they are written again.
-	return f.digests.writeDurably(f.chunkDigests[:digestsSize], 0)
+	return nil
 }
 
+func (f *file) WasMissing() bool { return f.wasMissing }
+
+// WriteChunk keeps data until the next Sync.
 func (f *file) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [sha256.Size]byte) error {
 	if err := f.info.ValidateChunk(index, len(data)); err != nil {
 		return err
@@ -80,31 +87,25 @@ func (f *file) WriteChunk(epoch wire.Epoch, index uint32, data []byte, digest [s
 	if err := store.AdvanceEpoch(&f.epoch, epoch); err != nil || f.durable.Contains(index) {
 		return err
 	}
-	if _, err := f.data.WriteAt(data, f.info.GetChunkOffset(index)); err != nil {
-		return err
-	}
-	copy(f.chunkDigests[index*sha256.Size:], digest[:])
-	f.unsynced = f.unsynced.Add(index, index+1)
+	f.unsynced[index] = chunk{data, digest}
 	return nil
 }
 
-// Sync forgets the unsynced chunks if it fails, so they count only once they are written again.
+// Sync commits the chunks with their digests. If it fails, they count only once they are written again.
 func (f *file) Sync() (wire.Ranges, error) {
-	written := f.unsynced
-	if len(written) == 0 {
+	if len(f.unsynced) == 0 {
 		return f.durable, nil
 	}
-	f.unsynced = nil
-	start, end := written[0].Start*sha256.Size, written[len(written)-1].End*sha256.Size
-	// A stored digest proves that its chunk was flushed. Reading the chunk cannot: the page cache outlasts a failed flush.
-	if err := f.data.writeDurably(nil, 0); err != nil {
-		for _, span := range written {
-			clear(f.chunkDigests[span.Start*sha256.Size : span.End*sha256.Size])
-		}
-		return nil, err
+	defer clear(f.unsynced)
+	var dataWrites, digestWrites []Write
+	var written wire.Ranges
+	for _, index := range slices.Sorted(maps.Keys(f.unsynced)) {
+		unsynced := f.unsynced[index]
+		dataWrites = append(dataWrites, Write{f.data.name, f.info.GetChunkOffset(index), unsynced.data})
+		digestWrites = append(digestWrites, Write{f.digests.name, int64(index) * sha256.Size, unsynced.digest[:]})
+		written = written.Add(index, index+1)
 	}
-	digestsErr := f.digests.writeDurably(f.chunkDigests[start:end], int64(start))
-	if err := errors.Join(digestsErr, f.digests.Close()); err != nil {
+	if err := f.store.Directory.Commit(append(dataWrites, digestWrites...)...); err != nil {
 		return nil, err
 	}
 	f.durable = f.durable.Union(written)
@@ -113,6 +114,9 @@ func (f *file) Sync() (wire.Ranges, error) {
 
 func (f *file) Verify() error {
 	digest, err := f.store.Directory.Hash(f.data.name)
+	if errors.Is(err, fs.ErrNotExist) {
+		digest, err = sha256.New().Sum(nil), nil
+	}
 	if err == nil && !bytes.Equal(digest, f.info.Digest) {
 		return store.ErrDigestMismatch
 	}
@@ -127,8 +131,11 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 	if err := store.CheckComplete(f.info, f.durable); err != nil {
 		return "", err
 	}
-	description := f.store.FormatDescription(f.info)
-	return f.data.name, errors.Join(f.Close(), f.marker.writeDurably(description, 0), f.marker.Close())
+	writes := []Write{{Name: f.marker.name, Data: f.store.FormatDescription(f.info)}}
+	if f.info.Size == 0 {
+		writes = append(writes, Write{Name: f.data.name})
+	}
+	return f.data.name, f.store.Directory.Commit(writes...)
 }
 
-func (f *file) Close() error { return errors.Join(f.data.Close(), f.digests.Close()) }
+func (f *file) Close() error { return nil }

@@ -5,8 +5,7 @@
 //	TRANSFER_ID.digests     one SHA-256 per stored chunk
 //	TRANSFER_ID.published   its description, once the incoming file belongs to the application
 //
-// Package chunkstore cannot serve here, because it fences by renaming a
-// directory, which the origin private file system does not offer.
+// Package chunkstore cannot serve here, because it needs a file system whose names can be synced.
 package filestore
 
 import (
@@ -27,21 +26,25 @@ const (
 	publishedSuffix = ".published"
 )
 
-// Directory holds the files of one session and role. A file opens on first use,
-// exclusively among all tabs. Once a newer instance has opened the session,
-// opening, flushing and removing fail with store.ErrReplaced.
+// Directory holds the files of one session and role. Once a newer instance has opened the session,
+// Commit and Remove fail with store.ErrReplaced.
 type Directory interface {
 	// ReadAt follows [io.ReaderAt], and fails with [fs.ErrNotExist] for a missing file.
 	ReadAt(name string, buffer []byte, offset int64) (int, error)
-	// WriteAt creates a missing file.
-	WriteAt(name string, data []byte, offset int64) error
-	Flush(name string) error
+	// Commit stores all of writes durably, or none. It creates missing files.
+	Commit(writes ...Write) error
 	// Hash returns the SHA-256 of the whole file.
 	Hash(name string) ([]byte, error)
-	Close(name string) error
-	// Remove closes the file first, and succeeds if it is missing.
+	// Remove succeeds if the file is missing.
 	Remove(name string) error
 	ListNames() ([]string, error)
+}
+
+// Write is a part of a commit.
+type Write struct {
+	Name   string
+	Offset int64
+	Data   []byte
 }
 
 // Store implements transferio.Store.
@@ -65,22 +68,24 @@ func (e entry) ReadAt(buffer []byte, offset int64) (int, error) {
 	return e.directory.ReadAt(e.name, buffer, offset)
 }
 
-func (e entry) WriteAt(data []byte, offset int64) (int, error) {
-	if err := e.directory.WriteAt(e.name, data, offset); err != nil {
-		return 0, err
+// readAvailable returns the part of buffer that the entry fills. A missing entry is empty.
+func (e entry) readAvailable(buffer []byte, offset int64) ([]byte, error) {
+	length, err := e.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
-	return len(data), nil
+	return buffer[:length], err
 }
 
-func (e entry) Close() error  { return e.directory.Close(e.name) }
 func (e entry) Remove() error { return e.directory.Remove(e.name) }
 
-// writeDurably creates the file even if data is empty, and flushes earlier writes too.
-func (e entry) writeDurably(data []byte, offset int64) error {
-	if _, err := e.WriteAt(data, offset); err != nil {
-		return err
+// isPresent fails unless the answer is certain.
+func (e entry) isPresent() (bool, error) {
+	_, err := e.ReadAt(nil, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
-	return e.directory.Flush(e.name)
+	return err == nil, err
 }
 
 // formatID returns the 16 hexadecimal digits that name a transfer in file names.
@@ -94,9 +99,9 @@ func (s Store) AddMissingDescription(id wire.TransferID, info *wire.FileInfo) er
 	marker := s.getEntry(id, publishedSuffix)
 	_, err := marker.ReadAt(make([]byte, 1), 0)
 	if errors.Is(err, io.EOF) {
-		err = marker.writeDurably(s.FormatDescription(info), 0)
+		return s.Directory.Commit(Write{Name: marker.name, Data: s.FormatDescription(info)})
 	}
-	return errors.Join(err, marker.Close())
+	return err
 }
 
 // OpenSource is a transferio.SourceOpener for imported sources.
@@ -123,9 +128,12 @@ func (s Store) ListSources() ([]wire.TransferID, error) {
 
 // RemoveFile deletes what is stored for an incoming transfer, except a published file.
 func (s Store) RemoveFile(id wire.TransferID) error {
-	_, err := s.getEntry(id, publishedSuffix).ReadAt(nil, 0)
-	if errors.Is(err, fs.ErrNotExist) {
+	isPublished, err := s.getEntry(id, publishedSuffix).isPresent()
+	if err == nil && !isPublished {
 		err = s.getEntry(id, dataSuffix).Remove()
 	}
-	return errors.Join(err, s.getEntry(id, publishedSuffix).Close(), s.getEntry(id, digestsSuffix).Remove())
+	if err != nil {
+		return err
+	}
+	return s.getEntry(id, digestsSuffix).Remove()
 }

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -23,14 +24,14 @@ const (
 var content = []byte("0123456789")
 
 type memoryDirectory struct {
-	files    map[string][]byte
-	flushErr error
+	files              map[string][]byte
+	readErr, commitErr error
 }
 
 func (d *memoryDirectory) ReadAt(name string, buffer []byte, offset int64) (int, error) {
 	data, exists := d.files[name]
-	if !exists {
-		return 0, fs.ErrNotExist
+	if !exists || d.readErr != nil {
+		return 0, cmp.Or(d.readErr, fs.ErrNotExist)
 	}
 	if length := copy(buffer, data[min(int(offset), len(data)):]); length < len(buffer) {
 		return length, io.EOF
@@ -38,9 +39,15 @@ func (d *memoryDirectory) ReadAt(name string, buffer []byte, offset int64) (int,
 	return len(buffer), nil
 }
 
-func (d *memoryDirectory) WriteAt(name string, data []byte, offset int64) error {
-	d.files[name] = append(d.files[name], make([]byte, max(0, int(offset)+len(data)-len(d.files[name])))...)
-	copy(d.files[name][offset:], data)
+func (d *memoryDirectory) Commit(writes ...Write) error {
+	if d.commitErr != nil {
+		return d.commitErr
+	}
+	for _, write := range writes {
+		data := d.files[write.Name]
+		d.files[write.Name] = append(data, make([]byte, max(0, int(write.Offset)+len(write.Data)-len(data)))...)
+		copy(d.files[write.Name][write.Offset:], write.Data)
+	}
 	return nil
 }
 
@@ -49,8 +56,6 @@ func (d *memoryDirectory) Remove(name string) error {
 	return nil
 }
 
-func (d *memoryDirectory) Flush(string) error { return d.flushErr }
-func (d *memoryDirectory) Close(string) error { return nil }
 func (d *memoryDirectory) ListNames() ([]string, error) {
 	return slices.Sorted(maps.Keys(d.files)), nil
 }
@@ -116,22 +121,23 @@ func TestFencedWritesAreNotDurable(t *testing.T) {
 	s, directory := newStore()
 	opened, _ := openFile(t, s)
 	expectError(t, writeChunks(opened, testEpoch-1, content), store.ErrStaleEpoch)
-	directory.flushErr = store.ErrReplaced
+	directory.commitErr = store.ErrReplaced
 	expectError(t, writeChunks(opened, testEpoch, content), store.ErrReplaced)
-	directory.flushErr = nil
+	directory.commitErr = nil
 	if durable, err := opened.Sync(); err != nil || len(durable) != 0 {
-		t.Fatalf("Sync() = %v, %v after a failed flush", durable, err)
+		t.Fatalf("Sync() = %v, %v after a failed commit", durable, err)
 	}
 }
 
 func TestRemoveFileKeepsOnlyAPublishedFile(t *testing.T) {
 	s, directory := newStore()
-	openFile(t, s)
+	opened, _ := openFile(t, s)
+	expectError(t, writeChunks(opened, testEpoch, content), nil)
 	expectError(t, s.RemoveFile(testID), nil)
 	if len(directory.files) != 0 {
 		t.Fatalf("remaining files: %q", directory.files)
 	}
-	opened, _ := openFile(t, s)
+	opened, _ = openFile(t, s)
 	expectError(t, writeChunks(opened, testEpoch, content), nil)
 	location, err := opened.Publish(testEpoch)
 	expectError(t, errors.Join(err, s.RemoveFile(testID)), nil)

@@ -20,12 +20,6 @@ func takeArray(length int) js.Value {
 	return uint8Array.New(length)
 }
 
-func takeFilledArray(data []byte) js.Value {
-	array := takeArray(len(data))
-	js.CopyBytesToJS(array, data)
-	return array
-}
-
 func releaseArray(array js.Value) {
 	select {
 	case freeBuffers <- array.Get("buffer"):

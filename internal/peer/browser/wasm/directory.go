@@ -5,6 +5,8 @@ package main
 import (
 	"io"
 	"syscall/js"
+
+	"github.com/galewright/galewright/internal/peer/browser/filestore"
 )
 
 // directory implements filestore.Directory with the storage worker.
@@ -15,31 +17,39 @@ func (d directory) callStorage(method string, arguments ...any) error {
 	return err
 }
 
-// exchangeArray moves array to the storage worker and back, and copies the result to destination.
-func (d directory) exchangeArray(method, name string, offset int64, array js.Value, destination []byte) (int, error) {
-	returned, err := awaitPromise(d.storage.Call(method, name, offset, d.host.Call("markForTransfer", array)))
+func (d directory) ReadAt(name string, buffer []byte, offset int64) (int, error) {
+	array, err := awaitPromise(d.storage.Call("readFile", name, offset, d.host.Call("markForTransfer", takeArray(len(buffer)))))
 	if err != nil {
 		return 0, err
 	}
-	defer releaseArray(returned)
-	return js.CopyBytesToGo(destination, returned), nil
-}
-
-func (d directory) ReadAt(name string, buffer []byte, offset int64) (int, error) {
-	length, err := d.exchangeArray("readFile", name, offset, takeArray(len(buffer)), buffer)
-	if err == nil && length < len(buffer) {
-		err = io.EOF
+	defer releaseArray(array)
+	length := js.CopyBytesToGo(buffer, array)
+	if length < len(buffer) {
+		return length, io.EOF
 	}
-	return length, err
+	return length, nil
 }
 
-func (d directory) WriteAt(name string, data []byte, offset int64) error {
-	_, err := d.exchangeArray("writeFile", name, offset, takeFilledArray(data), nil)
-	return err
+// Commit joins adjacent writes, because the storage worker stores each as a record of its own.
+func (d directory) Commit(writes ...filestore.Write) error {
+	totalSize := 0
+	for _, write := range writes {
+		totalSize += len(write.Data)
+	}
+	var ranges []any
+	array, position, rangeStart := uint8Array.New(totalSize), 0, 0
+	for index, write := range writes {
+		position += js.CopyBytesToJS(array.Call("subarray", position), write.Data)
+		end := write.Offset + int64(len(write.Data))
+		if next := index + 1; next == len(writes) || writes[next].Name != write.Name || writes[next].Offset != end {
+			size := position - rangeStart
+			ranges = append(ranges, map[string]any{"name": write.Name, "offset": end - int64(size), "size": size})
+			rangeStart = position
+		}
+	}
+	return d.callStorage("commitWrites", ranges, d.host.Call("markForTransfer", array))
 }
 
-func (d directory) Flush(name string) error  { return d.callStorage("flushFile", name) }
-func (d directory) Close(name string) error  { return d.callStorage("closeFile", name) }
 func (d directory) Remove(name string) error { return d.callStorage("removeFile", name) }
 
 func (d directory) Hash(name string) ([]byte, error) { return d.requestDigest("hashFile", name) }

@@ -12,6 +12,7 @@ import (
 	"syscall/js"
 
 	"github.com/galewright/galewright/internal/peer/browser/filestore"
+	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -49,6 +50,14 @@ func (p *peer) openSource(id wire.TransferID) (io.ReaderAt, error) {
 
 // removeSource ignores errors, because the next instance tries again.
 func (p *peer) removeSource(id wire.TransferID) { _ = p.files.RemoveSource(id) }
+
+// openStore implements Engine.openStore of web/src/engine-module.ts.
+func (p *peer) openStore(c call) any {
+	record := c.arguments[0]
+	return exportError(p.engine.OpenStore(c.now, engine.OpenedStore{
+		ID: record.Get("storeId").String(), StartCount: uint64(record.Get("startCount").Int()), State: importBytes(record.Get("state")),
+	}))
+}
 
 // sendFile implements Engine.sendFile of web/src/engine-module.ts.
 func (p *peer) sendFile(c call) any {
@@ -116,14 +125,10 @@ func (p *peer) releaseOffersAfterWrite() {
 }
 
 func (p *peer) TransferProgressed(progress transfer.Progress) {
-	if progress.State.IsTerminal() {
+	if progress.State.IsTerminal() && !progress.Outgoing {
 		p.host.Call("trackOperation", startPromise(func() (any, error) {
-			if progress.Outgoing {
-				p.removeSource(progress.ID)
-			} else {
-				// Without a description the file is still listed, under its transfer ID.
-				_ = p.files.AddMissingDescription(progress.ID, progress.File)
-			}
+			// Without a description the file is still listed, under its transfer ID.
+			_ = p.files.AddMissingDescription(progress.ID, progress.File)
 			return nil, nil
 		}))
 	}

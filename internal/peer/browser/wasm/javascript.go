@@ -142,6 +142,8 @@ func importError(exception js.Value) error {
 		return store.ErrReplaced
 	case "StorageDeniedError":
 		return fmt.Errorf("%w: %s", store.ErrDenied, exception.Get("message").String())
+	case "StorageUnreadableError":
+		return fmt.Errorf("%w: %s", store.ErrUnreadable, exception.Get("message").String())
 	default:
 		return errors.New(name + ": " + exception.Get("message").String())
 	}

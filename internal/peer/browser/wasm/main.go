@@ -15,8 +15,8 @@ func main() {
 			}
 			runningPeer = created
 			return exportMethods(
-				created.listSessionMethods(), created.listSignalingMethods(),
-				created.listPathMethods(), created.listMediaMethods(), created.listAudioDeviceMethods(),
+				created.listSessionMethods(), created.listSignalingMethods(), created.listRendezvousMethods(),
+				created.listPathMethods(), created.listMediaMethods(), created.listTrackMethods(), created.listAudioDeviceMethods(),
 			), nil
 		})
 	}))

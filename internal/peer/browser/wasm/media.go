@@ -12,7 +12,7 @@ import (
 )
 
 // codecNames holds the values of VideoCodec in web/src/types.ts.
-var codecNames = []string{wire.CodecVP8: "vp8", wire.CodecH264: "h264"}
+var codecNames = []string{wire.CodecVP8: "vp8", wire.CodecH264: "h264", wire.CodecAV1: "av1"}
 
 func importCodec(name js.Value) wire.Codec {
 	return wire.Codec(slices.Index(codecNames, name.String()))
@@ -21,17 +21,37 @@ func importCodec(name js.Value) wire.Codec {
 func exportFrameHeader(header wire.FrameHeader) map[string]any {
 	return map[string]any{
 		"epoch": uint64(header.Epoch), "number": header.Number, "capturedAt": header.CapturedAt.Microseconds(),
-		"keyframe": header.Keyframe, "codec": codecNames[min(header.Codec, wire.CodecH264)],
-		"repeated": header.Repeated,
+		"keyframe": header.Keyframe, "codec": codecNames[min(header.Codec, wire.CodecAV1)],
+		"repeated": header.Repeated, "thumbnail": header.Encoding == wire.EncodingThumbnail, "hidden": header.Hidden,
+		"track": uint32(header.Track),
 	}
+}
+
+func importStreamID(trackID, isThumbnail js.Value) (id wire.StreamID) {
+	if id.Track = importTrackID(trackID); isThumbnail.Bool() {
+		id.Encoding = wire.EncodingThumbnail
+	}
+	return id
+}
+
+func (p *peer) exportPlan(plan engine.FramePlan, isPlanned bool) any {
+	if !isPlanned {
+		return nil
+	}
+	exported := exportFrameHeader(plan.FrameHeader)
+	exported["bitrate"] = int64(plan.Bitrate)
+	exported["keepsColorSpace"] = p.engine.GetRemoteFeatures().Has(wire.FeatureColorSpace)
+	exported["allowsAv1"] = p.engine.GetRemoteFeatures().Has(wire.FeatureAV1)
+	return exported
 }
 
 func importFrameHeader(header js.Value) wire.FrameHeader {
 	return wire.FrameHeader{
-		Epoch: wire.Epoch(header.Get("epoch").Int()), Number: uint32(header.Get("number").Int()),
+		StreamID: importStreamID(header.Get("track"), header.Get("thumbnail")),
+		Epoch:    wire.Epoch(header.Get("epoch").Int()), Number: uint32(header.Get("number").Int()),
 		CapturedAt: time.Duration(header.Get("capturedAt").Int()) * time.Microsecond,
 		Keyframe:   header.Get("keyframe").Bool(), Codec: importCodec(header.Get("codec")),
-		Repeated: header.Get("repeated").Bool(),
+		Repeated: header.Get("repeated").Bool(), Hidden: header.Get("hidden").Bool(),
 	}
 }
 
@@ -40,16 +60,10 @@ func (p *peer) listMediaMethods() methodTable {
 	getCaptureTime := func(c call) time.Duration { return c.now - importMilliseconds(c.arguments[0]) }
 	return methodTable{
 		"frameCaptured": func(c call) any {
-			capture := engine.Capture{At: getCaptureTime(c), Fingerprint: uint64(c.arguments[1].Int())}
-			plan, isPlanned := p.engine.HandleCapture(c.now, capture)
-			if !isPlanned {
-				return nil
-			}
-			exported := exportFrameHeader(plan.FrameHeader)
-			exported["bitrate"] = int64(plan.Bitrate)
-			exported["keepsColorSpace"] = p.engine.GetRemoteFeatures().Has(wire.FeatureColorSpace)
-			return exported
+			capture := engine.Capture{Track: importTrackID(c.arguments[2]), At: getCaptureTime(c), Fingerprint: uint64(c.arguments[1].Int())}
+			return p.exportPlan(p.engine.HandleCapture(c.now, capture))
 		},
+		"planThumbnail": func(c call) any { return p.exportPlan(p.engine.PlanThumbnail(c.now, importTrackID(c.arguments[0]))) },
 		"frameEncoded": func(c call) {
 			header := importFrameHeader(c.arguments[0])
 			p.engine.HandleEncodedFrame(c.now, wire.Frame{FrameHeader: header, Payload: importBytes(c.arguments[1])})
@@ -57,10 +71,11 @@ func (p *peer) listMediaMethods() methodTable {
 		"frameDecoded": func(c call) {
 			p.engine.HandleDecodedFrame(c.now, c.getPath(), importFrameHeader(c.arguments[1]))
 		},
-		"decodeFailed":       func(c call) { p.engine.HandleDecodeFailure(c.now) },
-		"setPlayerStalled":   func(c call) { p.engine.SetPlayerStalled(c.arguments[0].Truthy()) },
+		"decodeFailed":       func(c call) { p.engine.HandleDecodeFailure(c.now, importStreamID(c.arguments[1], c.arguments[0])) },
+		"setPlayerStalled":   func(c call) { p.engine.SetPlayerStalled(importTrackID(c.arguments[1]), c.arguments[0].Truthy()) },
 		"announceColorSpace": func(call) { p.engine.AnnounceFeatures(wire.FeatureColorSpace) },
-		"setStillContent":    func(c call) { p.engine.SetStillContent(c.arguments[0].Truthy()) },
+		"announceAv1":        func(call) { p.engine.AnnounceFeatures(wire.FeatureAV1) },
+		"setStillContent":    func(c call) { p.engine.SetStillContent(importTrackID(c.arguments[1]), c.arguments[0].Truthy()) },
 		"getEstimate":        func(c call) any { return int64(p.engine.GetStatistics(c.now).Estimate) },
 		"sendAudio": func(c call) {
 			packet := wire.AudioPacket{CapturedAt: getCaptureTime(c), Payload: importBytes(c.arguments[1])}
@@ -81,5 +96,5 @@ func (p *peer) DecodeFrame(path wire.PathID, frame wire.Frame) {
 func (p *peer) ResetDecoder() { p.host.Get("video").Call("resetDecoder") }
 
 func (p *peer) PlayAudio(packet wire.AudioPacket) {
-	p.host.Get("audio").Call("playAudio", packet.CapturedAt.Microseconds(), exportBytes(packet.Payload))
+	p.host.Get("audio").Call("playAudio", packet.CapturedAt.Microseconds(), exportBytes(packet.Payload), packet.Speaker)
 }

@@ -30,7 +30,6 @@ func (p *peer) StartOperation(operation transfer.Operation) {
 			result = p.executor.Execute(operation)
 		}
 		if operation.IsLast && operation.Kind == transfer.CloseSource {
-			// The removal in TransferProgressed fails if a read that was still running has the copy open.
 			p.removeSource(operation.Transfer)
 		}
 		engineMutex.Lock()
@@ -45,6 +44,8 @@ func (p *peer) StatusChanged(status engine.Status) {
 		"status": exportEnum(status.Status), "reason": exportEnum(status.Reason), "path": nil,
 		"uplink": status.Uplink, "frameAge": exportMilliseconds(status.FrameAge), "detail": status.Detail,
 		"audioReason": nil, "audioDelay": exportMilliseconds(status.AudioDelay),
+		"captureUnverified": status.CaptureUnverified, "thumbnail": status.Thumbnail,
+		"usesSfu": status.UsesSFU,
 	}
 	if status.Path != wire.PathKind_NO_PATH_KIND {
 		exported["path"] = exportEnum(status.Path)
@@ -58,12 +59,15 @@ func (p *peer) StatusChanged(status engine.Status) {
 func (p *peer) SettingsChanged(settings engine.Settings) {
 	p.callPage("settingsChanged", map[string]any{
 		"local": exportIntent(settings.Local), "remote": exportIntent(settings.Remote),
+		"otherDeviceMaySend": settings.OtherDeviceMaySend,
 	})
 }
 
 func exportIntent(intent *wire.Intent) map[string]any {
 	return map[string]any{
-		"videoPaused": intent.GetVideoPaused(), "muted": intent.GetMuted(),
+		"videoPaused": intent.GetVideoPaused(), "muted": intent.GetMuted(), "finishesUploads": intent.GetFinishesUploads(),
+		"pauseOrigin": exportEnum(intent.GetOrigin(wire.Setting_PAUSE_VIDEO)),
+		"muteOrigin":  exportEnum(intent.GetOrigin(wire.Setting_MUTE)),
 		"pausedTransfers": exportList(intent.GetPausedTransfers(), func(id uint64) string {
 			return wire.TransferID(id).String()
 		}),
@@ -80,7 +84,7 @@ func (p *peer) GrantAdopted(grant *wire.Grant) {
 }
 
 func (p *peer) DeliverMessage(message wire.Message) {
-	p.host.Call("deliverMessage", message.Topic, exportBytes(message.Payload), message.LatestValue)
+	p.host.Call("deliverMessage", message.Topic, exportBytes(message.Payload), message.LatestValue, message.Sender, p.engine.IsRoster(message))
 }
 
 func (p *peer) EngineStopped() { p.host.Call("engineStopped") }

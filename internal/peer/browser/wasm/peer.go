@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/browser/filestore"
+	device "github.com/galewright/galewright/internal/peer/call"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/storage/transferio"
 	"github.com/galewright/galewright/internal/wire"
@@ -16,7 +17,7 @@ import (
 
 // peer passes JavaScript's events to the engine, and implements engine.Output.
 type peer struct {
-	engine   *engine.Engine
+	engine   *device.Device
 	host     js.Value
 	files    filestore.Store
 	executor *transferio.Executor
@@ -35,9 +36,10 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.engine, err = engine.New(getTime(), p.importConfig(config), p); err != nil {
+	if p.engine, err = device.New(getTime(), p.importConfig(config), p); err != nil {
 		return nil, err
 	}
+	p.engine.AnnounceFeatures(wire.FeatureThumbnail | wire.FeatureSpeakers)
 	p.executor = transferio.NewExecutor(p.files, p.openSource)
 	for _, id := range sources {
 		if p.engine.FindOutgoingFile(id) == nil {
@@ -48,29 +50,25 @@ func newPeer(config, host, storage js.Value) (*peer, error) {
 }
 
 func (p *peer) importConfig(config js.Value) engine.Config {
-	video := config.Get("video")
 	return engine.Config{
 		Role:             wire.Role(wire.Role_value[strings.ToUpper(config.Get("role").String())]),
 		NodeURLs:         importStrings(config.Get("urls")),
 		FirstNodeURL:     config.Get("firstUrl").String(),
 		Token:            config.Get("token").String(),
 		State:            importBytes(config.Get("state")),
+		MayLackChoices:   config.Get("mayLackChoices").Bool(),
 		MaxAudioDelay:    importMilliseconds(config.Get("maxAudioDelay")),
 		GetPossibleSleep: getPossibleSleep,
 		ClockOriginMs:    time.Now().Add(-getTime()).UnixMilli(),
 		FetchNodeURLs:    func() { p.callPage("fetchUrls") },
+		Rendezvous:       p,
 		Instance: &wire.Instance{
 			Id:      binary.LittleEndian.Uint64(importBytes(config.Get("instanceId"))),
-			StoreId: config.Get("storeId").String(), IsBrowser: true,
-			StartCount: uint64(config.Get("startCount").Int()),
+			StoreId: config.Get("storeId").String(), IsStoreUnknown: config.Get("storeId").String() == "", IsBrowser: true,
+			SwitchesLegs: true,
+			StartCount:   uint64(config.Get("startCount").Int()), RendezvousSecret: importBytes(config.Get("rendezvousSecret")),
 		},
-		Video: engine.VideoConfig{
-			Disabled: video.Get("disabled").Bool(), FrameRate: video.Get("frameRate").Int(),
-			MinBitrate:   wire.Bitrate(video.Get("minBitrate").Int()),
-			MaxBitrate:   wire.Bitrate(video.Get("maxBitrate").Int()),
-			Codec:        importCodec(video.Get("codec")),
-			StillContent: video.Get("stillContent").Truthy(), PreferSharpness: video.Get("preferSharpness").Truthy(),
-		},
+		Video: importVideoConfig(config.Get("video")), TracksChanged: p.reportTracks,
 	}
 }
 
@@ -78,6 +76,8 @@ func (p *peer) listSessionMethods() methodTable {
 	return methodTable{
 		"close":         func(c call) { p.engine.Close(c.now) },
 		"storeReplaced": func(c call) { p.engine.StoreReplaced(c.now) },
+		"storeCleared":  func(call) { p.engine.StoreCleared() },
+		"openStore":     p.openStore,
 		"applyAction": func(c call) any {
 			return startPromise(func() (any, error) {
 				return nil, p.applyAction(c.arguments[0].String(), c.arguments[1].Truthy(), c.arguments[2].String())

@@ -64,6 +64,11 @@ func (a *Authority) IsAdmitted() bool {
 	return a.generation != 0 && a.grant.GetGeneration(a.role) == a.generation
 }
 
+// IsRemoteAdmitted reports whether the grant in force names the other peer's newest registered instance.
+func (a *Authority) IsRemoteAdmitted() bool {
+	return a.grant.GetGeneration(a.role.Other()) == a.remoteGeneration
+}
+
 // IsSettled reports whether both current instances are admitted and no grant awaits adoption.
 func (a *Authority) IsSettled() bool {
 	return a.IsAdmitted() && a.grant == a.newest && a.grant.GetGeneration(a.role.Other()) >= a.remoteGeneration

@@ -24,6 +24,8 @@ type unconfirmedGrant struct {
 	attempt *wire.Grant
 	// awaitedSince is the time since which a responsive node has failed to confirm a copy; 0 if none has.
 	awaitedSince time.Duration
+	// isRefuted is set once the registry has refused a request under the copy's epoch, as it does after a restore.
+	isRefuted bool
 }
 
 func haveSameInstances(a, b *wire.Grant) bool {
@@ -85,10 +87,18 @@ func (a *Authority) SetNodeResponsive(now time.Duration, isResponsive bool) {
 	}
 }
 
+// HandleStaleReply follows the update that accompanies the refusal of a request under epoch. A true copy was committed
+// before that request, so a registry that is still behind will never confirm it.
+func (a *Authority) HandleStaleReply(epoch uint64) {
+	if a.unconfirmed != nil && epoch > a.confirmed.GetEpoch() {
+		a.unconfirmed.isRefuted = true
+	}
+}
+
 // GetOverdueBase returns the registry's newest grant if it should have confirmed the copy by now, or nil.
 // The peer must then begin an attempt on that grant. The reply either confirms the copy or raises the epoch.
 func (a *Authority) GetOverdueBase(now time.Duration) *wire.Grant {
-	if u := a.unconfirmed; u == nil || u.awaitedSince == 0 || now-u.awaitedSince < confirmationTimeout {
+	if u := a.unconfirmed; u == nil || u.awaitedSince == 0 || now-u.awaitedSince < confirmationTimeout && !u.isRefuted {
 		return nil
 	}
 	return a.confirmed

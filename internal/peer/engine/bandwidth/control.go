@@ -17,7 +17,13 @@ func (e *Estimator) controlRate(now, elapsed time.Duration, capacity float64) {
 	if queue > tuned.standingPeriod {
 		e.longQueueAt = now
 	}
-	e.advanceState(now, elapsed, queue, threshold)
+	if e.trackCrowding(now, elapsed); queue > threshold {
+		e.enterCrowding(now)
+	}
+	if e.advanceState(now, elapsed, queue, threshold); e.crowding.isActive {
+		e.controlCrowdedRate(now, elapsed, queue, threshold)
+		return
+	}
 	target := -threshold / 2
 	switch {
 	case e.state == compete && (queue > threshold || e.spacing.isShared()):
@@ -58,11 +64,17 @@ func (e *Estimator) getLeastRate(now time.Duration) float64 {
 
 // getReservedRate returns the rate that the flow claims in a shared queue that overflows.
 func (e *Estimator) getReservedRate() float64 {
+	if e.crowding.isActive {
+		return e.getEssentialRate()
+	}
 	return min(tuned.startRate, tuned.competingShare/3*e.GetLinkRate())
 }
 
 // getThreshold returns the queue that starts a drain.
 func (e *Estimator) getThreshold() time.Duration {
+	if e.crowding.isActive {
+		return 2 * (e.getCrowdedTarget() + tuned.visibleQueue)
+	}
 	threshold := tuned.visibleQueue + GetSendDuration(packetSize, e.drain.rate) +
 		scaleDuration(tuned.scaledThreshold, min(math.Sqrt(tuned.startRate/e.drain.rate), 2))
 	// Beside other flows, a threshold of its own would only change the flow's share.

@@ -40,6 +40,7 @@ type Estimator struct {
 	overflows                            overflowMemory
 	drain                                drainProgress
 	competition                          competition
+	crowding                             crowding
 	// emptiedAt is when the flow last found no queue of other flows, and longQueueAt one above standingPeriod.
 	emptiedAt, longQueueAt time.Duration
 
@@ -48,6 +49,7 @@ type Estimator struct {
 	spacing  spacingMeter
 	depth    depthMeter
 	detector overflowDetector
+	sizeBias sizeBiasDetector
 	tester   lossTester
 	loss     LossCounter
 	// retransmissions is nil unless the route is a stream.
@@ -89,20 +91,40 @@ func (e *Estimator) Restart(keptShare float64) {
 	e.resetMeters()
 }
 
+// LowerStartRate reports whether rate is below the usual start rate. It then
+// lowers the limit to rate, unless the route has measured its share of a crowded link.
+func (e *Estimator) LowerStartRate(rate float64) (isLower bool) {
+	if isLower = rate < tuned.startRate; isLower && !e.crowding.isActive {
+		e.setLimit(min(e.limit, rate))
+		e.resetMeters()
+	}
+	return isLower
+}
+
 func (e *Estimator) resetMeters() {
 	e.rate, e.capacity, e.drain.rate = e.limit, e.limit, e.limit
+	e.crowding.meanRate, e.crowding.yieldedShare = 0, 0
 	e.queueDelay, e.meter, e.spacing.recent = 0, capacityMeter{}, spacingMean{}
 }
 
 // ShareUplink lowers the rate to the capacity that another route has measured on the same uplink.
 func (e *Estimator) ShareUplink(other *Estimator) {
 	e.setLimit(min(e.limit, other.capacity))
+	if other.GetLinkRate() < slowLinkRate {
+		// The capacity bounds the link rate from below, and a restart would return to the start rate.
+		e.capacity = min(e.capacity, other.capacity)
+	}
 	e.spacing.backlogged = other.spacing.backlogged
 }
 
 // InheritSharing makes the route as cautious as another one of its uplink, whose other flows, pauses and policer it will meet.
 func (e *Estimator) InheritSharing(other *Estimator) {
 	e.congestedRate = other.congestedRate
+	if other.crowding.isActive {
+		e.crowding, e.sizeBias, e.spacing.backlogged = other.crowding, other.sizeBias, other.spacing.backlogged
+		e.crowding.probe.forgetDelays()
+		e.setLimit(min(e.limit, other.limit))
+	}
 	// The overflows of a flow that has competed were those of a queue, not of a policer.
 	if other.overflows.growthScale < e.overflows.growthScale && other.competition.recentUntil == 0 {
 		e.overflows = other.overflows
@@ -231,6 +253,7 @@ func (e *Estimator) predictQueue(now time.Duration, report *Report) float64 {
 	}
 	e.stallTime = stallTime
 	_, capacity := e.meter.getRates(stallTime, e.limit)
+	capacity = min(capacity, e.spacing.getMaxCapacity())
 	e.queueDelay = max(GetSendDuration(float64(report.InFlightSize), capacity)-max(now-passedAt, 0), stallTime, 0)
 	return capacity
 }
@@ -256,10 +279,12 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 	e.meter.setRate(e.limit)
 	baseDelay, jitter := e.delay.base.getValue(), e.delay.getJitter()
 	for _, sample := range report.Samples {
+		sample.SkippedSize = e.spacing.limitSkippedSize(sample, sample.ArrivedAt-e.meter.arrivedAt)
 		packet := e.meter.addSample(sample, sample.SentAt+baseDelay, jitter, e.capacity, e.spacing.recent.getLinkRate())
 		e.spacing.addPacket(now, packet, jitter, e.deliveryRate)
 	}
 	e.deliveryRate, e.capacity = e.meter.getRates(0, e.limit)
+	e.capacity = min(e.capacity, e.spacing.getMaxCapacity())
 	if e.delay.packetTime = 0; !e.spacing.isIntermittent {
 		e.delay.packetTime = GetSendDuration(packetSize, e.spacing.backlogged.getLinkRate())
 	}

@@ -25,6 +25,7 @@ func (e *Estimator) respondToLoss(now, elapsed time.Duration, report *Report) {
 	}
 	e.depth.multiplyScale(math.Pow(tuned.decreaseGain, excessCount), jitter)
 	e.yieldToFullRelay(excessCount, jitter)
+	e.yieldToSharedOverflow(now, e.sizeBias.addOutcomes(now, elapsed, report.Outcomes))
 
 	droppedRatio, isRefuted := e.detector.addOutcomes(now, report.Outcomes), false
 	isTest := droppedRatio == 0
@@ -55,13 +56,17 @@ func (e *Estimator) yieldToFullRelay(excessCount float64, jitter time.Duration) 
 func (e *Estimator) handleOverflow(now time.Duration, droppedRatio float64, isTest bool) {
 	memory, jitter, isShared := &e.overflows, e.delay.getJitter(), e.spacing.isShared()
 	passedRate, leastRate := min(e.limit, e.deliveryRate)*(1-droppedRatio), 0.0
-	if isShared && e.depth.getPeak(jitter) > 2*tuned.visibleQueue &&
+	if e.crowding.isActive || isShared && e.depth.getPeak(jitter) > 2*tuned.visibleQueue &&
 		e.GetLossRatio(0) < tuned.maxRandomLoss*tuned.decreaseGain {
 		// A flow that ignores loss may cause the overflow, and would take everything.
 		leastRate = min(e.limit, e.getReservedRate())
 	}
 	e.setLimit(max(passedRate*tuned.yieldGain, leastRate))
 	e.uncongestedRoundCount, e.detector.ignoredUntil = 0, now
+	if !e.crowding.isActive && !isTest && !e.losesBurstStarts() {
+		// This response suffices if the overflow is the flow's own.
+		e.sizeBias.evidence = 0
+	}
 	if e.state == startup || e.state == compete && 1-droppedRatio < tuned.yieldGain {
 		e.state = steady
 	}

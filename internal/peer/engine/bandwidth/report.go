@@ -15,6 +15,7 @@ type Sample struct {
 // Outcome is the fate of one packet. The packets of a burst have the same SentAt.
 type Outcome struct {
 	SentAt time.Duration
+	Size   int
 	IsLost bool
 }
 
@@ -24,6 +25,8 @@ type Demand struct {
 	MaxQueue time.Duration
 	// MinRate is the rate below which the flow yields little, so that faster flows yield instead.
 	MinRate float64
+	// EssentialRate is the rate below which a call skips frames, or 0 for other traffic.
+	EssentialRate float64
 }
 
 // Report is what one report adds to the knowledge about a route.
@@ -42,7 +45,7 @@ type Report struct {
 	// InFlightSize counts the packets behind the newest that has arrived. The first of them left at InFlightSince.
 	InFlightSize  int
 	InFlightSince time.Duration
-	// Outcomes holds the packets that have newly left the history, in sending order.
+	// Outcomes holds the packets with payload that have newly left the history, in sending order.
 	Outcomes []Outcome
 	Demand   Demand
 }

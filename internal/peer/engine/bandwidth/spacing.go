@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// renewingPauseTime exceeds the sending time of a packet on any link that can carry a call.
+const renewingPauseTime = 300 * time.Millisecond
+
 // spacedPacket is a packet that has kept the route busy for waitTime.
 type spacedPacket struct {
 	waitTime time.Duration
@@ -65,7 +68,9 @@ func (m *spacingMeter) addPacket(now time.Duration, packet spacedPacket, jitter 
 	}
 	// If bursts arrive whole, the gap must lie between them, and be too long for other flows.
 	gap := packet.waitTime - jitter - tuned.standingPeriod/2
-	if packet.isInBurst && gap > GetSendDuration(2*packetSize, m.recent.getLinkRate()) ||
+	// In a deep fade no burst leaves, so there each pause renews the verdict.
+	if m.isIntermittent && gap > renewingPauseTime ||
+		packet.isInBurst && gap > GetSendDuration(2*packetSize, m.recent.getLinkRate()) ||
 		m.isUnspaced() && gap > tuned.reactionTime/2+2*packet.sendInterval {
 		m.intermittentUntil = now + tuned.memoryTime
 	}

@@ -50,15 +50,18 @@ func (e *Estimator) advanceState(now, elapsed, queue, threshold time.Duration) {
 	case startup, steady:
 		// A flow that has only started, or has skipped frames, has delivered less than its share.
 		e.drain.rate = max(e.deliveryRate, min(e.limit, max(tuned.startRate, e.demand.MinRate), e.GetLinkRate()))
+		if e.crowding.isActive {
+			e.drain.rate = min(e.limit, e.crowding.meanRate)
+		}
 		// A queue that never empties would become part of the base delay, however long it grew.
 		if queue > threshold || now-e.emptiedAt > e.getTestTime() {
 			e.startDrain(now, queue)
 		}
 	case drain:
 		e.observeDrain(now, elapsed, queue)
-		if isEmpty {
-			e.state = steady
-		} else if e.hasDrainFailed(now, queue) {
+		if isEmpty || e.isHeldByCrowd(now, queue) {
+			e.state, e.emptiedAt = steady, now
+		} else if e.hasDrainFailed(now, queue) && e.mayCompete(now) {
 			e.startCompeting(now)
 		}
 	case compete:
@@ -133,7 +136,7 @@ func (e *Estimator) startCompeting(now time.Duration) {
 	e.competition.toleratedDelay = baseDelay + e.depth.getPeak(0) + addedQueue
 	e.competition.meanDelay = e.delay.standing.getValue()
 	e.competition.isDeep = baseDelay+e.depth.getPeak(0) > e.competition.emptyDelay+tuned.reactionTime
-	e.state = compete
+	e.state, e.crowding.isActive = compete, false
 	e.delay.acceptQueue()
 	e.setLimit(e.drain.rate)
 	e.resetMeters()

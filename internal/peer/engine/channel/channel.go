@@ -58,6 +58,7 @@ type Channel struct {
 	nodes    nodeList
 	regions  regionState
 	dials    dialState
+	backoff  backoffState
 	media    mediaState
 	refusals refusalState
 	failures failureLog
@@ -110,6 +111,7 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 		c.replacedID, c.socket.id = c.socket.id, 0
 	}
 	c.closeCurrent()
+	c.backoff.endHold()
 	c.socket = socket{
 		id:            id,
 		nodeURL:       opened.nodeURL,
@@ -130,6 +132,7 @@ func (c *Channel) adoptDial(now time.Duration, id SocketID, uplink string, authe
 	if c.isTunnelled() {
 		hello.Token = ""
 	}
+	c.socket.token = hello.Token
 	if opened.isBridge() {
 		// The token may have expired, and the application cannot fetch another without the default route.
 		hello.TunnelKey = &wire.TunnelKey{TokenKeyId: c.tunnel.key.TokenKeyId, Secret: c.tunnel.key.Secret}
@@ -171,8 +174,12 @@ func (c *Channel) HandleMessage(now time.Duration, id SocketID, message *wire.Se
 	c.collectPage(now, message)
 	if c.socket.pongPending && message.Pong == uint64(c.socket.pingSentAt) {
 		c.handlePong(now)
+		c.backoff.recordPong(message)
 		c.correctSocketClock(now, message)
 		c.dateInstanceStart(now, message)
+	}
+	if message.Update != nil {
+		c.refusals.revocation = revocation{}
 	}
 	if message.TunnelKey != nil {
 		c.tunnel.key = message.TunnelKey
@@ -190,10 +197,25 @@ func (c *Channel) HandleMessage(now time.Duration, id SocketID, message *wire.Se
 	return true
 }
 
-// Close closes the sockets and cancels all dials.
+// Close sends the farewell, closes the sockets and cancels all dials.
 func (c *Channel) Close() {
+	if c.socket.id != 0 {
+		// A node of an earlier release ignores the farewell, and answers a lower KnownVersion with an update.
+		c.sendMessage(&wire.ClientMessage{KnownVersion: c.KnownVersion, Farewell: true})
+	}
 	c.closeReplaced()
 	c.closeCurrent()
+}
+
+// RepeatHello opens another socket with the changed Hello, on which a node sends the session's whole state again.
+func (c *Channel) RepeatHello() {
+	// The leader would take the closing of the newest socket for the end of the program.
+	if c.socket.id != 0 && !c.isIndirect() {
+		c.closeReplaced()
+		c.replacedID, c.socket.id = c.socket.id, 0
+	}
+	c.closeCurrent()
+	c.KnownVersion, c.list = 0, nil
 }
 
 func (c *Channel) closeReplaced() {

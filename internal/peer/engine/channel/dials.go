@@ -50,7 +50,7 @@ type dialState struct {
 // dialIfDue returns when the next dial is due.
 func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 	d := &c.dials
-	dueAt := max(d.nextAt, c.refusals.retryAt)
+	dueAt := max(d.nextAt, c.refusals.retryAt, c.getHoldEnd())
 	if c.isIdleAfterShedding() {
 		dueAt = max(dueAt, d.idleNextAt)
 	}
@@ -73,11 +73,11 @@ func (c *Channel) dialIfDue(now time.Duration) time.Duration {
 	if d.count++; d.count%discoveryDialCount == 0 && c.FetchNodeURLs != nil {
 		c.FetchNodeURLs()
 	}
-	interval := dialInterval
+	interval := min(dialInterval+c.GetNodeAllowance(), slowDialInterval)
 	if d.count > fastDialCount || c.media.state.isFlowing() {
 		interval = slowDialInterval
 	}
-	gap := interval/2 + time.Duration(c.random.Int64N(int64(interval)))
+	gap := c.drawGap(interval)
 	d.lastStartedAt, d.nextAt, d.idleNextAt = now, now+gap, now+idleDialFactor*gap
 	return d.nextAt
 }
@@ -123,6 +123,7 @@ func (c *Channel) handleDialFailure(now time.Duration, id SocketID, cause string
 		return
 	}
 	c.failures.addCause(now, failed.nodeURL, cause)
+	c.backoff.handleDialFailure(now, id)
 	if c.dials.count < len(c.nodes.urls) && !slices.Contains(c.regions.backupIDs, id) {
 		c.dials.nextAt = min(c.dials.nextAt, now+refusedDialDelay)
 	}

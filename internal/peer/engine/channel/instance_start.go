@@ -6,6 +6,10 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// maxStartDuration exceeds the time in which a device that has a network reaches a node. Within it, a jump of the
+// wall clock is far more likely a correction after a boot than a sleep.
+const maxStartDuration = 10 * time.Second
+
 // StartTime is when an instance started, on each clock of its device.
 type StartTime struct {
 	instant, possibleSleep time.Duration
@@ -19,9 +23,13 @@ func NewStartTime(now time.Duration, originMs int64, getPossibleSleep func() tim
 }
 
 // estimateAgeMs counts a jump of the device's wall clock as sleep only as far as the cluster's time confirms it.
-func (s StartTime) estimateAgeMs(now time.Duration, clusterTimeMs int64) int64 {
+func (s StartTime) estimateAgeMs(now time.Duration, clusterTimeMs, socketAgeMs int64) int64 {
 	minAge := now - s.instant
 	maxAge := minAge + s.getPossibleSleep() - s.possibleSleep
+	if minAge < maxStartDuration {
+		// The node's clock of the socket does not stop.
+		maxAge = min(maxAge, max(minAge, time.Duration(socketAgeMs)*time.Millisecond))
+	}
 	return min(max(clusterTimeMs-s.unixMs, minAge.Milliseconds()), maxAge.Milliseconds())
 }
 
@@ -38,6 +46,6 @@ type instanceStart struct {
 // wait of a ping in a paused node, which has no bound, changes nothing.
 func (c *Channel) dateInstanceStart(now time.Duration, message *wire.ServerMessage) {
 	if s := &c.start; c.Hello.DatesStart && message.SocketClockMs > 0 && !s.isDated {
-		s.isDated, s.unsentMs = true, new(message.SocketClockMs-c.Start.estimateAgeMs(now, message.PongTimeMs))
+		s.isDated, s.unsentMs = true, new(message.SocketClockMs-c.Start.estimateAgeMs(now, message.PongTimeMs, message.SocketClockMs))
 	}
 }

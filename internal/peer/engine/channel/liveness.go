@@ -19,6 +19,8 @@ const (
 	// slowNodeStepCount steps are added while media flows: the node is then slow rather
 	// than unreachable, and reconnecting would add to its load.
 	slowNodeStepCount = 6
+	// On a scarce link, the margin has at least scarceLinkStepCount steps, even for a suspect socket.
+	scarceLinkStepCount = 4
 	// conventionalPongTimeout is the ping timeout of common video SDKs.
 	conventionalPongTimeout = 15 * time.Second
 	// idlePingInterval finds a dead socket before a stall needs it, for one pong per two reports.
@@ -27,6 +29,9 @@ const (
 	maxInitialRoundTrip = 4 * time.Second
 	// nodeTrialPeriod is the least time on a node that answers pings but cannot reach the registry.
 	nodeTrialPeriod = 2 * time.Second
+	// A saturated node gets unavailableAllowanceCount allowances after its first UNAVAILABLE. Its leaders
+	// are then more likely slow than unreachable, and another socket would add to their load.
+	unavailableAllowanceCount = 2
 	// minByteRate, in bytes per second, is signaling's half of a 64 kbit/s link. The margin covers marginSize bytes.
 	minByteRate, marginSize = 4000, 1 << 10
 	// pageTimeout is what the largest page of transfers takes at that rate.
@@ -39,12 +44,16 @@ type socket struct {
 	id                  SocketID
 	nodeURL, uplink     string
 	openedAt, roundTrip time.Duration
+	// token is that of the socket's hello.
+	token string
 	// clockOffset is the clock that the node keeps for the socket, minus this peer's.
 	clockOffset time.Duration
 	// pingSentAt is also the ping's value; pongPending is true until it is answered.
 	pingSentAt      time.Duration
 	pongPending     bool
 	nodeUnavailable bool
+	// availableAt is the time of the newest reply that did not follow an UNAVAILABLE.
+	availableAt time.Duration
 	// wasShed is true if the node closed the socket with NODE_OVERLOADED.
 	wasShed bool
 	// addressChangedAt is 0 once a later ping has been answered.
@@ -84,6 +93,7 @@ func (c *Channel) handlePong(now time.Duration) {
 		s.addressChangedAt = 0
 	}
 	c.dials.count = 0
+	c.backoff.endHold()
 	if s.pingSentAt > s.openedAt+nodeTrialPeriod && !s.nodeUnavailable {
 		c.unprovenCount = 0
 	}
@@ -97,8 +107,10 @@ func (c *Channel) getMargin() time.Duration {
 	stepCount := c.unprovenCount - freeSocketCount
 	if c.media.state.isFlowing() && c.getSuspectSince() == 0 {
 		stepCount += slowNodeStepCount
+	} else if c.media.isScarce && !c.isOffMediaUplink() {
+		stepCount = max(stepCount, scarceLinkStepCount)
 	}
-	return pongMargin << min(max(stepCount, 0), maxMarginDoublings)
+	return max(pongMargin<<min(max(stepCount, 0), maxMarginDoublings), pongMargin+c.GetNodeAllowance())
 }
 
 func (c *Channel) getPongDeadline() time.Duration {
@@ -119,9 +131,10 @@ func getTransmissionTime(size int) time.Duration {
 	return time.Duration(max(size-marginSize, 0)) * time.Second / minByteRate
 }
 
-// isPingDue reports whether a message that is sent anyway should carry a ping.
-func (c *Channel) isPingDue(now time.Duration) bool {
-	return c.media.state == MediaTransferring || now-c.socket.pingSentAt >= idlePingInterval
+// isPingDue reports whether a message that is sent anyway should carry a ping. Each pong costs a saturated node a write.
+func (c *Channel) isPingDue(now time.Duration, isUrgent bool) bool {
+	age := now - c.socket.pingSentAt
+	return age >= idlePingInterval || (isUrgent || c.media.state == MediaTransferring) && age >= c.GetNodeAllowance()
 }
 
 // getReplacementTime returns from when the channel looks for another socket.
@@ -130,7 +143,8 @@ func (c *Channel) getReplacementTime() time.Duration {
 	case s.id == 0, c.mustLeaveRegion():
 		return 0
 	case s.nodeUnavailable || c.KnownVersion == 0 && s.pageAt == 0:
-		return min(c.getPongDeadline(), s.openedAt+nodeTrialPeriod+s.helloDelay+s.roundTrip+c.getMargin())
+		trialEnd := s.openedAt + nodeTrialPeriod + s.helloDelay + s.roundTrip + c.getMargin()
+		return min(c.getPongDeadline(), max(trialEnd, s.availableAt+unavailableAllowanceCount*c.GetNodeAllowance()))
 	default:
 		return c.getPongDeadline()
 	}

@@ -13,6 +13,8 @@ const (
 	maxBackoffDoublings = 4
 	// migrationResetTime is the time without a migration after which the delay is migrationDelay again.
 	migrationResetTime = 2 * migrationDelay << maxBackoffDoublings
+	// maxFadePause exceeds nearly all pauses of a cellular link.
+	maxFadePause = 8 * time.Second
 	// uplinkCheckInterval limits the pings that changes of the media's uplink cause.
 	uplinkCheckInterval = 500 * time.Millisecond
 )
@@ -33,8 +35,20 @@ const (
 
 func (s MediaState) isFlowing() bool { return s >= MediaFlowing }
 
+// ConsiderFade returns the state by which to judge the socket, if the other peer's newest packet arrived silence ago.
+// A fading link holds the socket's packets too, and the handshakes of new ones would precede the picture.
+// A new address makes the socket suspect, which overrides this.
+func (s MediaState) ConsiderFade(isFading bool, silence time.Duration) MediaState {
+	if isFading && silence < maxFadePause {
+		return max(s, MediaFlowing)
+	}
+	return s
+}
+
 type mediaState struct {
 	state MediaState
+	// isScarce is the argument of SetLinkScarce.
+	isScarce bool
 	// uplink is that of the best route, since changedAt.
 	uplink    string
 	changedAt time.Duration
@@ -59,6 +73,10 @@ func (c *Channel) SetMedia(now time.Duration, state MediaState, uplink string) {
 		m.uplink, m.changedAt = uplink, now
 	}
 }
+
+// SetLinkScarce states whether the other peer is heard on a link that is steadily slow. A late pong
+// is then more likely in a queue than lost, and the handshakes of new sockets would fill that queue.
+func (c *Channel) SetLinkScarce(isScarce bool) { c.media.isScarce = isScarce }
 
 func (c *Channel) isOffMediaUplink() bool {
 	return c.socket.uplink != "" && c.media.uplink != "" && c.socket.uplink != c.media.uplink

@@ -34,6 +34,7 @@ type refusalState struct {
 	// firstFetchedAt is the time of the first FetchToken, or 0. hasFetched is true once any has been answered.
 	firstFetchedAt time.Duration
 	hasFetched     bool
+	revocation     revocation
 }
 
 // IsRefusalFinal reports whether every reachable node has refused the token or the protocol
@@ -77,7 +78,10 @@ func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
 			r.redirectCount = 0
 		}
 	case wire.ErrorCode_TOKEN_EXPIRED:
-		r.nextFetchAt, r.retryAt = now, now+tokenRetryInterval
+		if refusal.IsTokenRevoked && c.socket.token == c.Hello.Token {
+			r.revocation.handleRefusal(now, c.Hello.Token)
+		}
+		r.nextFetchAt, r.retryAt = now, now+tokenRetryInterval+r.revocation.backoff
 	case wire.ErrorCode_TOKEN_INVALID, wire.ErrorCode_VERSION_UNSUPPORTED:
 		r.count++
 		c.dialNextNode(now)
@@ -101,7 +105,7 @@ func (c *Channel) dialNextNode(now time.Duration) {
 // fetchTokenIfDue returns when it must be called again.
 func (c *Channel) fetchTokenIfDue(now time.Duration) time.Duration {
 	if now >= c.refusals.nextFetchAt {
-		c.refusals.nextFetchAt = now + tokenRetryInterval
+		c.refusals.nextFetchAt = now + tokenRetryInterval + c.refusals.revocation.backoff
 		c.refusals.firstFetchedAt = cmp.Or(c.refusals.firstFetchedAt, now)
 		c.output.FetchToken()
 	}
@@ -110,6 +114,7 @@ func (c *Channel) fetchTokenIfDue(now time.Duration) time.Duration {
 
 // SetToken supplies the token for later sockets.
 func (c *Channel) SetToken(token string) {
+	c.refusals.retryAt -= c.refusals.revocation.handleToken(token)
 	if token != c.Hello.Token && c.refusals.code != wire.ErrorCode_NODE_OVERLOADED {
 		c.refusals.retryAt -= tokenRetryInterval - dialInterval
 	}

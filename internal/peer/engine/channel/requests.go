@@ -107,6 +107,9 @@ func (c *Channel) HandleReply(now time.Duration, reply *wire.Reply) *wire.Reques
 	if pending.result = reply.Result; reply.Result != wire.Result_QUEUED {
 		pending.refusalReason = reply.Reason
 	}
+	if !c.socket.nodeUnavailable {
+		c.socket.availableAt = now
+	}
 	c.socket.nodeUnavailable = reply.Result == wire.Result_UNAVAILABLE
 	switch reply.Result {
 	case wire.Result_APPLIED:
@@ -174,7 +177,7 @@ func (c *Channel) sendDue(now time.Duration, hello *wire.Hello, signal *wire.Sig
 	if now >= c.nextReportAt {
 		c.attachReport(now, message)
 	}
-	if !c.socket.pongPending && (urgent || c.isPingDue(now)) {
+	if !c.socket.pongPending && (hello != nil || now >= c.getUplinkCheckTime() || c.isPingDue(now, urgent)) {
 		c.socket.pingSentAt, c.socket.pongPending = now, true
 		s.pingDelay, s.sentSize = getTransmissionTime(s.sentSize), 0
 		message.Ping = uint64(now)

@@ -130,7 +130,7 @@ func (c *Channel) advanceSurvey(now time.Duration) time.Duration {
 		c.media.migrationID, s.nearerURL = c.startDial(now, s.nearerURL, 0, c.getDialTimeout()), ""
 	}
 	isWorking := c.socket.id != 0 && !c.isTunnelled() && c.heardAt >= c.socket.openedAt && c.media.state != MediaSilent
-	if c.nodes.regions == nil || now < s.nextAt || !isWorking || !c.needsSurvey() {
+	if c.nodes.regions == nil || now < s.nextAt || !isWorking || c.backoff.nodeDelay > 0 || !c.needsSurvey() {
 		return clock.Never
 	}
 	// The interval starts now, so that a survey that a new socket cancels is not repeated at once.
@@ -173,7 +173,7 @@ func (c *Channel) finishSurvey(now time.Duration) {
 	}
 	c.cancelSurvey()
 	interval := surveyInterval << min(s.backoffCount, maxBackoffDoublings)
-	s.nextAt = now + interval/2 + time.Duration(c.random.Int64N(int64(interval)))
+	s.nextAt = now + c.drawGap(interval)
 	s.backoffCount++
 	if nearest.pongCount > 0 && nearest.roundTrip <= r.getRoundTrip(c.getSocketRegion())-minMigrationGain {
 		s.nearerURL = nearest.nodeURL

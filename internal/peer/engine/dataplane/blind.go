@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
-	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/video"
 	"github.com/galewright/galewright/internal/wire"
@@ -70,15 +69,16 @@ func (p *Plane) findBlindRoute() *route.Route {
 
 // planStandbyKeyframe plans a frame while no route answers.
 func (p *Plane) planStandbyKeyframe(best *route.Route) (bitrate wire.Bitrate, keyframe bool) {
+	track := p.tracks.getMain()
 	if p.findBlindRoute() == nil {
-		return p.planner.PlanStandbyKeyframe(p.now, best.Estimator.GetRoundTrip())
+		return track.planner.PlanStandbyKeyframe(p.now, best.Estimator.GetRoundTrip())
 	}
 	if p.now < min(p.blind.nextAt, p.blind.sentAt+maxBlindKeyframeAge) {
 		// Delta frames can follow the newest blind keyframe only while it is the encoder's reference.
 		return 0, false
 	}
-	bitrate, keyframe = p.planner.PlanStandbyKeyframe(p.now, best.Estimator.GetRoundTrip())
-	return min(bitrate, p.config.MinVideoBitrate/blindBitrateDivisor), keyframe
+	bitrate, keyframe = track.planner.PlanStandbyKeyframe(p.now, best.Estimator.GetRoundTrip())
+	return min(bitrate, track.limits.MinBitrate/blindBitrateDivisor), keyframe
 }
 
 // getBlindRate returns the rate that blind keyframes may take, whatever the encoder makes of their plan.
@@ -89,13 +89,14 @@ func (p *Plane) getBlindRate() float64 {
 
 // advanceBlindSending follows each ranking.
 func (p *Plane) advanceBlindSending() {
-	blind, sender, selected := &p.blind, &p.videoSender, p.findBlindRoute()
+	track := p.tracks.getMain()
+	blind, sender, selected := &p.blind, &track.sender, p.findBlindRoute()
 	if p.canSend() {
 		blind.sentSize = 0
 		p.requeueBlindKeyframe()
 	}
 	best := p.routes.GetBest()
-	canSendBlind := p.UsesBlindSending() && p.plannedAt > 0 && p.now-p.plannedAt < route.SilenceTimeout &&
+	canSendBlind := p.UsesBlindSending() && track.plannedAt > 0 && p.now-track.plannedAt < route.SilenceTimeout &&
 		!best.Estimator.IsIntermittent() && !p.routes.HasHeldPackets(p.now, best)
 	p.routes.SetBlindSending(canSendBlind, selected != nil && blind.sentSize > 0)
 	start := sender.GetStart()
@@ -108,30 +109,24 @@ func (p *Plane) advanceBlindSending() {
 // unless the receiver's status has confirmed it. The receiver ignores the fragments that it already has.
 func (p *Plane) requeueBlindKeyframe() {
 	for ; p.blind.start < p.blind.end; p.blind.start++ {
-		p.videoSender.MarkLost(p.blind.start)
+		p.tracks.getMain().sender.MarkLost(p.blind.start)
 	}
 }
 
 // sendBlindKeyframe sends the queued standby keyframe in one burst. The route does not track its fragments.
 func (p *Plane) sendBlindKeyframe(via *route.Route) {
-	blind, sender := &p.blind, &p.videoSender
+	track := p.tracks.getMain()
+	blind, sender := &p.blind, &track.sender
 	// A relay forwards nothing from a new address before a check.
 	p.writer.ensureTransmission(via.Key).Check = true
 	sentBytes, priorityRate := via.GetSentBytes(), p.priorityRate
 	for sender.HasRecord() {
-		var record []byte
-		var elidedSize int
-		if sender.HasParity() {
-			record, elidedSize = sender.AppendParity(p.writer.startRecord(packet.KindParity))
-		} else {
-			protection := video.Protection{Urgent: blindParityRatio}
-			record, elidedSize, _ = sender.AppendFragment(p.writer.startRecord(packet.KindFragment), protection)
-		}
+		record, elidedSize, _ := track.appendRecord(video.Protection{Urgent: blindParityRatio})
 		p.sendRecord(via, selectMode(sender.HasRecord()), record, elidedSize, route.Payload{})
 	}
 	// These packets take nothing from the budget of the video that follows the outage.
 	p.priorityRate = priorityRate
-	p.planner.HandleBlindKeyframe()
+	track.planner.HandleBlindKeyframe()
 	size := via.GetSentBytes() - sentBytes
 	blind.start, blind.end, blind.sentAt = sender.GetStart(), sender.GetEnd(), p.now
 	blind.sentSize += int(size)

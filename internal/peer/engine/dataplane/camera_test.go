@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/engine/video"
 	"github.com/galewright/galewright/internal/platform/percentile"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -20,6 +22,7 @@ const (
 type freshFrame struct {
 	decodedAt, delay time.Duration
 	size             int
+	isThumbnail      bool
 }
 
 // camera models the field peer's encoder and the expert's decoder.
@@ -32,6 +35,9 @@ type camera struct {
 	nextNumber, decodableNumber uint32
 	keyframeCount               int
 	fresh                       []freshFrame
+	// hasThumbnails makes the camera supply thumbnails.
+	hasThumbnails bool
+	selector      video.Selector
 }
 
 func (s *session) startCamera() *camera {
@@ -57,7 +63,10 @@ func buildPayload(number uint32, size int) []byte {
 func (c *camera) captureFrame() {
 	field := c.session.field
 	defer field.pollPlane()
-	bitrate, keyframe := field.plane.PlanFrame(field.getTime())
+	bitrate, keyframe := field.plane.GetCamera().PlanFrame(field.getTime())
+	if c.hasThumbnails {
+		c.captureThumbnail()
+	}
 	if bitrate == 0 {
 		return
 	}
@@ -70,15 +79,40 @@ func (c *camera) captureFrame() {
 	header := wire.FrameHeader{Number: c.nextNumber, CapturedAt: field.getTime(), Keyframe: keyframe}
 	payload := buildPayload(c.nextNumber, size/c.byteDivisor)
 	c.nextNumber++
-	field.plane.SendFrame(
+	field.plane.GetCamera().SendFrame(
 		field.getTime(),
 		wire.Frame{FrameHeader: header, Payload: payload, ElidedSize: size - len(payload)},
 	)
 }
 
+func (c *camera) captureThumbnail() {
+	field := c.session.field
+	if isDue, keyframe := field.plane.GetCamera().PlanThumbnail(field.getTime()); isDue {
+		header := wire.FrameHeader{CapturedAt: field.getTime(), Keyframe: keyframe}
+		header.Encoding = wire.EncodingThumbnail
+		size := scenario.Video{}.GetFrameSize(header, 0)
+		field.plane.GetCamera().SendThumbnail(field.getTime(), wire.Frame{FrameHeader: header, ElidedSize: int(size)})
+	}
+}
+
+// showPicture records frame if it is shown, and fresh.
+func (c *camera) showPicture(frame wire.Frame) {
+	s, isThumbnail := c.session, frame.Encoding == wire.EncodingThumbnail
+	if c.selector.SelectFrame(s.Now(), s.field.getTime()-frame.CapturedAt, &frame.FrameHeader); frame.Hidden {
+		return
+	}
+	if delay := s.field.getTime() - frame.CapturedAt - s.baseDelay; delay <= stallTimeout {
+		c.fresh = append(c.fresh, freshFrame{s.Now(), delay, len(frame.Payload) + frame.ElidedSize, isThumbnail})
+	}
+}
+
 // decodeFrame fails the test if frame is damaged or its reference is missing.
 func (c *camera) decodeFrame(frame wire.Frame) {
 	s := c.session
+	if frame.Encoding == wire.EncodingThumbnail {
+		c.showPicture(frame)
+		return
+	}
 	if s.hasCorruption {
 		isIntact := bytes.Equal(frame.Payload, buildPayload(frame.Number, (len(frame.Payload)+frame.ElidedSize)/c.byteDivisor))
 		if !isIntact || !frame.Keyframe && frame.Number != c.decodableNumber {
@@ -94,14 +128,14 @@ func (c *camera) decodeFrame(frame wire.Frame) {
 		s.Fatalf("frame %d has a wrong payload of %d bytes", frame.Number, len(frame.Payload))
 	}
 	c.decodableNumber = frame.Number + 1
-	if delay := s.field.getTime() - frame.CapturedAt - s.baseDelay; delay <= stallTimeout {
-		c.fresh = append(c.fresh, freshFrame{s.Now(), delay, len(frame.Payload) + frame.ElidedSize})
-	}
+	c.showPicture(frame)
 }
 
 // videoResult describes the fresh frames of one period.
 type videoResult struct {
+	// kbps, freshPercent, delay and size describe the main encoding. thumbnailTime is how long thumbnails were shown.
 	kbps, freshPercent float64
+	thumbnailTime      time.Duration
 	// delay is the 95th percentile. gapTime sums the gaps over 300 ms.
 	delay, stallTime, gapTime, longestGap time.Duration
 	// resumedAt is the end of the last stall.
@@ -128,8 +162,12 @@ func (c *camera) summarizeSince(start time.Duration) videoResult {
 			result.gapTime += gap
 		}
 		result.longestGap = max(result.longestGap, gap)
+		if previous = frame.decodedAt; frame.isThumbnail {
+			result.thumbnailTime += min(frames[index+1].decodedAt-frame.decodedAt, stallTimeout)
+			continue
+		}
 		result.size += frame.size
-		delays, previous = append(delays, frame.delay), frame.decodedAt
+		delays = append(delays, frame.delay)
 	}
 	result.kbps, result.delay = computeRate(result.size, now-start)/1000, percentile.Compute(delays, 95)
 	result.freshPercent = 100 * float64(len(delays)-2) / (now - start).Seconds() / frameRate

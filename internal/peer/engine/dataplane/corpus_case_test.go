@@ -22,8 +22,10 @@ const (
 
 // corpusCase is a site: its uplinks, its sessions and one fault of the first uplink.
 type corpusCase struct {
-	links         []properties
-	downTrace     *trace.Trace
+	links     []properties
+	downTrace *trace.Trace
+	// If isSymmetric is true, the first downlink has the rate and the queue of its uplink.
+	isSymmetric   bool
 	hasFlowQueues bool
 	hasBatches    bool
 	competitor    bulkflow.Algorithm
@@ -39,6 +41,10 @@ type corpusCase struct {
 	hostLoad   hostLoad
 	// sharesHost is true if all peers pause together. startsFilesLate starts each upload during the measurement.
 	sharesHost, startsFilesLate bool
+	// keepsMinBitrate is true if the applications have set minBitrate. hasBackup makes the second uplink a backup.
+	keepsMinBitrate, hasBackup bool
+	// lacksThumbnails is true for applications that supply none.
+	lacksThumbnails bool
 }
 
 func (c corpusCase) String() string {
@@ -54,8 +60,14 @@ func (c corpusCase) buildUplinks(s *simulation) (uplinks []*uplink) {
 	for _, link := range c.links {
 		uplinks = append(uplinks, s.newUplink(link))
 	}
+	if c.hasBackup {
+		uplinks[1].cost = wire.CostBackup
+	}
 	if c.downTrace != nil {
 		uplinks[0].down.ChangeProperties(func(p *properties) { p.Trace = c.downTrace })
+	}
+	if c.isSymmetric {
+		uplinks[0].down.ChangeProperties(func(p *properties) { p.Rate, p.QueueBytes = c.links[0].Rate, c.links[0].QueueBytes })
 	}
 	if c.hasBatches {
 		uplinks[0].batches = &batchModel{simulation: s}
@@ -68,7 +80,7 @@ func (c corpusCase) buildUplinks(s *simulation) (uplinks []*uplink) {
 
 func (c corpusCase) startSessions(s *simulation, uplinks []*uplink) []*session {
 	// Calls with speech stand for people, whose applications leave the minimum bitrate at its default.
-	s.minBitrate, s.maxBitrate, s.allowsThumbnail = c.minBitrate, c.maxBitrate, c.hasSpeech
+	s.minBitrate, s.maxBitrate, s.allowsThumbnail = c.minBitrate, c.maxBitrate, c.hasSpeech && !c.keepsMinBitrate
 	sessions := make([]*session, max(c.callCount, c.fileCount))
 	host := s.startBusyHost(c.hostLoad)
 	for index := range sessions {
@@ -86,6 +98,7 @@ func (c corpusCase) startSessions(s *simulation, uplinks []*uplink) []*session {
 		}
 		if index < c.callCount {
 			started.startCamera().varyFrameSizes()
+			started.camera.hasThumbnails = !c.lacksThumbnails
 		}
 		if c.hasSpeech {
 			started.startMicrophones()
@@ -180,6 +193,7 @@ func (c corpusCase) measure(s *simulation) metrics {
 			video := session.camera.summarizeSince(start)
 			usedSize += video.size
 			result["%fresh"] += video.freshPercent / float64(c.callCount)
+			result["thumbnail-s"] += video.thumbnailTime.Seconds() / float64(c.callCount)
 			result["delay-ms"] += float64(video.delay/ms) / float64(c.callCount)
 			result["stall-s"] = max(result["stall-s"], (video.stallTime - best.stallTime).Seconds())
 			result["gap-s"] = max(result["gap-s"], (video.longestGap - c.outageTime).Seconds())

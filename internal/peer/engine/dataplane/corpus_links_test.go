@@ -103,6 +103,25 @@ var corpusFamilies = []struct {
 		drawn.competitorLeaves = true
 		return drawn
 	}},
+	{"deep-fades", (*generator).drawDeepFades},
+	{"downlink-pauses", (*generator).drawDownlinkPauses},
+	{"narrow-satellite", func(g *generator) corpusCase {
+		drawn := g.drawConversation(g.drawRate(120*kbps, 260*kbps))
+		link := &drawn.links[0]
+		link.Delay, link.Jitter = g.drawTime(280*ms, 380*ms), min(link.Jitter, 30*ms)
+		return g.narrowBothDirections(drawn)
+	}},
+	{"64k", func(g *generator) corpusCase {
+		drawn := g.drawConversation(g.drawRate(60*kbps, 80*kbps))
+		drawn.fileCount, drawn.links[0].Delay = 0, g.drawTime(20*ms, 100*ms)
+		return g.narrowBothDirections(drawn)
+	}},
+	{"crowded-short-queue", func(g *generator) corpusCase { return g.drawCrowdedQueue(40*ms, 200*ms) }},
+	{"crowded-deep-queue", func(g *generator) corpusCase { return g.drawCrowdedQueue(200*ms, 2*time.Second) }},
+	{"crowded-policer", (*generator).drawCrowdedPolicer},
+	{"crowded-backup", (*generator).drawNarrowBackup},
+	{"crowded-return", (*generator).drawCrowdedReturn},
+	{"long-fades", (*generator).drawLongFades},
 }
 
 // The recorded links of each set, by the stem of their files. The sets share no recording.
@@ -283,5 +302,68 @@ func (g *generator) addTraces(drawn corpusCase, up, down *trace.Trace) corpusCas
 	link.Rate, link.Trace, link.TraceOffset, drawn.downTrace = 0, up, up.GetOffset(g.Float64()), down
 	link.Delay, link.Jitter, link.Loss = g.drawTime(20*ms, 80*ms), min(link.Jitter, 20*ms), min(link.Loss, 0.01)
 	link.QueueBytes = int(g.drawLogUniform(150_000, 1_000_000))
+	return drawn
+}
+
+// drawConversation returns one call with speech on a link of rate with little loss.
+func (g *generator) drawConversation(rate wire.Bitrate) corpusCase {
+	drawn := g.drawCalls(1, rate)
+	drawn.hasSpeech, drawn.minBitrate = true, g.drawRate(80*kbps, 150*kbps)
+	drawn.links[0].Loss = min(drawn.links[0].Loss, 0.01)
+	return drawn
+}
+
+// narrowBothDirections gives the downlink the uplink's rate, and both a queue of 0.4 to 3 s.
+func (g *generator) narrowBothDirections(drawn corpusCase) corpusCase {
+	link := &drawn.links[0]
+	link.QueueBytes = int(bandwidth.GetSendSize(g.drawTime(400*ms, 3*time.Second), float64(link.Rate)))
+	drawn.isSymmetric = true
+	return drawn
+}
+
+func (g *generator) drawDeepFades() corpusCase {
+	rate := g.drawLogUniform(800e3, 4e6)
+	return g.drawFadingConversation(trace.Fades{
+		UpRate: rate, DownRate: 2 * rate, MeanInterval: g.drawTime(5*time.Second, 25*time.Second),
+		MaxDuration: g.drawTime(5*time.Second, 30*time.Second), MaxPause: g.drawTime(1500*ms, 6*time.Second),
+	})
+}
+
+// drawLongFades returns a call at the edge of coverage, whose reports queue for seconds behind the expert's speech.
+func (g *generator) drawLongFades() corpusCase {
+	rate := g.drawLogUniform(1e6, 3e6)
+	return g.drawFadingConversation(trace.Fades{
+		UpRate: rate, DownRate: rate / 2, MeanInterval: g.drawTime(time.Second, 4*time.Second),
+		MaxDuration: g.drawTime(30*time.Second, 60*time.Second), MaxPause: g.drawTime(4*time.Second, 10*time.Second),
+	})
+}
+
+func (g *generator) drawFadingConversation(fades trace.Fades) corpusCase {
+	up, down := fades.Generate(g.Rand, corpusWarmUpTime, corpusWarmUpTime+corpusDuration)
+	drawn := g.addTraces(g.drawConversation(mbps), up, down)
+	drawn.links[0].TraceOffset = 0
+	return drawn
+}
+
+// drawDownlinkPauses returns a call whose downlink alone repeatedly drops or holds its packets.
+func (g *generator) drawDownlinkPauses() corpusCase {
+	drawn := g.drawConversation(g.drawRate(mbps, 8*mbps))
+	drawn.links[0].Delay = g.drawTime(20*ms, 100*ms)
+	duration, period, holdsPackets := g.drawTime(1500*ms, 6*time.Second), g.drawTime(10*time.Second, 25*time.Second), g.IntN(2) == 0
+	drawn.injectFault = func(s *simulation, u *uplink) {
+		original := u.down.GetProperties()
+		pauseDownlink := func() {
+			u.down.ChangeProperties(func(p *properties) {
+				if holdsPackets {
+					p.Rate = 0
+				} else {
+					p.Blocked = linkmodel.AllClasses
+				}
+			})
+			s.Schedule(duration, func() { u.down.ChangeProperties(func(p *properties) { *p = original }) })
+		}
+		pauseDownlink()
+		s.ScheduleEvery(period, pauseDownlink)
+	}
 	return drawn
 }

@@ -43,6 +43,8 @@ var corpusMetrics = []corpusMetric{
 	// The stalls and the longest gap of the site's worst call, less the stalls of the oracle and the outage.
 	{"stall-s", -1, 0.1},
 	{"gap-s", -1, 0.05},
+	// The mean time on thumbnails, which count for the stalls and the gap but not as fresh video.
+	{"thumbnail-s", -1, 0.5},
 	// The 95th percentile of the frames' delay above that of the link.
 	{"delay-ms", -1, 20},
 	{"%speech", 1, 0.5},
@@ -192,7 +194,14 @@ func TestCorpus(t *testing.T) {
 func TestCorpusSampleHasNoGrossFailure(t *testing.T) {
 	t.Parallel()
 	bounds := metrics{"%use": 50, "%kept": 5, "%left": 8, "%fresh": 70, "stall-s": 1.5, "%speech": 80, "%dropped": 12}
+	// These links cannot carry every frame, or pause for seconds.
+	familyBounds := map[string]metrics{
+		"long-fades": {"%use": 30, "%fresh": 15, "stall-s": 35, "%speech": 15},
+		"deep-fades": {"%fresh": 30, "stall-s": 20, "%speech": 40}, "downlink-pauses": {"%fresh": 60, "stall-s": 0.5}, "64k": {"%fresh": 35},
+	}
 	for family, results := range runCorpus(t, 3, false) {
+		bounds := maps.Clone(bounds)
+		maps.Copy(bounds, familyBounds[family])
 		for _, metric := range corpusMetrics {
 			values := metric.listValues(results, results)
 			if bound, isBounded := bounds[metric.name]; isBounded && len(values) > 0 {

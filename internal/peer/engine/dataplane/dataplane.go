@@ -28,14 +28,14 @@ type Plane struct {
 	// remoteFeatures is empty until the other peer's instance has announced its set.
 	remoteFeatures wire.Features
 
-	routes        *route.Table
-	transfers     *transfer.Manager
-	messages      message.Multiplexer
-	videoSender   video.Sender
-	planner       *video.Planner
-	videoReceiver video.Receiver
-	blind         blindState
-	speech        speechStreams
+	routes    *route.Table
+	transfers *transfer.Manager
+	messages  message.Multiplexer
+	tracks    trackSet
+	// legSequence is that of the frames of a device. An SFU keeps their own.
+	legSequence uint8
+	blind       blindState
+	speech      speechStreams
 
 	feedback feedbackState
 	writer   packetWriter
@@ -45,10 +45,9 @@ type Plane struct {
 	report packet.Report
 
 	meteredFilesAllowed, isPayloadStopped bool
+	legFiles                              legFiles
 	// nextBurstAt is when waiting payload may leave, as of the last Poll.
 	nextBurstAt, nextQueryAt time.Duration
-	// sufficientRateAt is when the routes last offered the minimum bitrate, and plannedAt the time of the last plan.
-	sufficientRateAt, plannedAt time.Duration
 	// priorityRate measures what the best route carries before video: speech, messages and feedback.
 	sendGoodput, receiveGoodput, priorityRate rateMeter
 }
@@ -60,7 +59,8 @@ func New(config Config) *Plane {
 		Role: config.Role, Resolve: p.resolvePayload, DisableStandbys: config.DisableStandbyRepair,
 		MinVideoRate: float64(config.MinVideoBitrate), GetPossibleSleep: config.GetPossibleSleep,
 	})
-	p.planner = video.NewPlanner(&p.videoSender, config.getBitrates())
+	p.OpenSendTrack(0, TrackLimits{config.MinVideoBitrate, config.MaxVideoBitrate, config.AllowThumbnail, config.PreferSharpness}).SetEnabled(true)
+	p.OpenReceiveTrack(0)
 	return p
 }
 
@@ -108,6 +108,10 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	p.feedback.isEpochShared = false
 	p.feedback.epochChangedAt = now
 	p.routes.MarkPayloadsLost(route.Segments)
+	if best := p.routes.GetBest(); best != nil && (best.IsFailingOver(now) || best.IsOverdue() && p.routes.IsFading(now)) {
+		// The other peer has waited for this one only as long as the link took before it failed or paused, and rejects what is in flight.
+		p.routes.MarkPayloadsLost(route.Urgent)
+	}
 	p.transfers.SetEpoch(epoch)
 	p.messages.HandleNewEpoch()
 }
@@ -118,13 +122,19 @@ func (p *Plane) HandlePeerRestart(now time.Duration) {
 	p.remoteFeatures = 0
 	p.routes.MarkPayloadsLost(route.AllPayloads)
 	p.messages.HandlePeerRestart()
+	p.transfers.DiscardProvisionalTransfers()
 	// Before the first epoch, it is this instance that is new. Its speech is meant for the present listener.
 	if p.epoch != 0 {
 		p.speech = speechStreams{sender: p.speech.sender.Restart()}
 		p.speech.receiver.ExpectNewSender()
 	}
-	p.planner.Restart()
-	p.videoReceiver = video.Receiver{}
+	for _, track := range p.tracks.sent {
+		track.planner.Restart()
+		track.thumbnail = thumbnailSender{}
+	}
+	for _, track := range p.tracks.received {
+		*track = ReceiveTrack{index: track.index}
+	}
 	p.received.Frames = nil
 	p.feedback.receivedStatusNumber = 0
 }
@@ -143,7 +153,9 @@ func (p *Plane) GetRemoteFeatures() wire.Features { return p.remoteFeatures }
 // It forgets every number that the other peer has sent about the video.
 func (p *Plane) Rejoin(now time.Duration) {
 	p.RestartVideo(now)
-	p.videoReceiver = video.Receiver{}
+	for _, track := range p.tracks.received {
+		track.main, track.thumbnail = video.Receiver{}, video.Receiver{}
+	}
 	p.feedback.receivedStatusNumber = 0
 }
 
@@ -164,6 +176,9 @@ func (p *Plane) MarkMessageConsumed() { p.messages.Application.MarkConsumed() }
 
 // SendTunnelFrame queues a frame of a signaling tunnel.
 func (p *Plane) SendTunnelFrame(frame []byte) { p.messages.SendFrame(frame) }
+
+// HasTunnelBacklog reports whether the other peer has yet to confirm a frame of SendTunnelFrame.
+func (p *Plane) HasTunnelBacklog() bool { return p.messages.HasFrameBacklog() }
 
 // TakeTunnelFrames returns the frames of signaling tunnels that have arrived since the last call.
 func (p *Plane) TakeTunnelFrames() [][]byte { return p.messages.TakeFrames() }
@@ -204,12 +219,13 @@ func (p *Plane) GetDeadline() (time.Duration, bool) {
 
 // GetDelivery summarizes what the routes deliver, as ranked by the last Poll. It changes nothing.
 func (p *Plane) GetDelivery(now time.Duration) Delivery {
-	delivery := Delivery{BelowMinBitrate: p.isBelowMinBitrate(now)}
-	delivery.ReceivedAt, delivery.AnsweredAt = p.routes.GetTimes()
+	delivery := Delivery{BelowMinBitrate: p.tracks.getMain().IsBelowMinBitrate(now)}
+	delivery.ReceivedAt, delivery.AnsweredAt, delivery.ReachedAt = p.routes.GetTimes()
+	delivery.IsFading, delivery.IsInterrupted = p.routes.IsFading(now), p.routes.IsInterrupted(now)
 	if best := p.routes.GetBest(); best != nil {
 		delivery.Route, delivery.Uplink = best.Key, best.GetUplink()
 		delivery.RoundTrip, delivery.QueueDelay = best.GetDelays()
-		delivery.IsNarrow = best.IsNarrow(now)
+		delivery.IsNarrow, delivery.IsScarce = best.IsNarrow(now) || best.HasNarrowReturn(now), p.routes.IsScarce(now)
 		delivery.ReturnQueueDelay = best.Estimator.GetReturnQueue()
 	}
 	return delivery
@@ -217,6 +233,17 @@ func (p *Plane) GetDelivery(now time.Duration) Delivery {
 
 // GetAnsweredAt returns the time of the newest acknowledgement of any route of path, or 0.
 func (p *Plane) GetAnsweredAt(path wire.PathID) time.Duration { return p.routes.GetAnsweredAt(path) }
+
+// GetLateness returns for how long every route of path has owed a report, or false if path has no route.
+func (p *Plane) GetLateness(path wire.PathID) (time.Duration, bool) {
+	return p.routes.GetLateness(path)
+}
+
+// IsPeerUnheard reports whether all routes have been probed since the other peer was last heard.
+func (p *Plane) IsPeerUnheard() bool { return p.routes.IsPeerUnheard() }
+
+// AuditRelays returns a relay path that has just proved lossy or slow beside the other paths, or 0. Call it after each Poll.
+func (p *Plane) AuditRelays(now time.Duration) wire.PathID { return p.routes.AuditRelays(now) }
 
 // GetStatistics returns the current rates and totals, and the routes as ranked by the last Poll. It changes nothing.
 func (p *Plane) GetStatistics(now time.Duration) Statistics {

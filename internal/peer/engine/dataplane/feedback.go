@@ -123,7 +123,7 @@ func (p *Plane) buildFeedback(via *route.Route, scope route.ReportScope, hasCont
 func (p *Plane) buildStatus() packet.Status {
 	status := &p.feedback.sentStatus
 	status.Number++
-	status.NextFragment, status.NeedsKeyframe = p.videoReceiver.GetStatus()
+	p.tracks.fillStatus(status)
 	status.FileWindow, status.WaitReason = p.transfers.Receiver.GetWindow(), p.transfers.Receiver.GetWaitReason()
 	return *status
 }
@@ -135,7 +135,7 @@ func (p *Plane) handleStatus(body []byte) error {
 		return err
 	}
 	p.feedback.receivedStatusNumber, p.feedback.statusReceivedAt = status.Number, p.now
-	p.planner.HandleStatus(p.now, status.NextFragment, status.NeedsKeyframe)
+	p.tracks.handleStatus(p.now, &status)
 	p.transfers.Sender.SetWindow(min(status.FileWindow, transfer.MaxWindowSize))
 	p.transfers.Sender.SetReceiverWaitReason(status.WaitReason)
 	return nil

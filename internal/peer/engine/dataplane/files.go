@@ -76,11 +76,12 @@ func (p *Plane) GetFileHealth() (sending, receiving transfer.Health) {
 // getUrgentVideoLimit returns the most that video may take of best while an urgent file moves there, or infinity.
 func (p *Plane) getUrgentVideoLimit(best *route.Route) float64 {
 	sender := &p.transfers.Sender
-	if !sender.HasUrgentChunk() || !sender.GetHealth().Expected || !slices.Contains(p.routes.GetFileRoutes(), best) {
+	isUrgent := p.legFiles.hasUrgentFileElsewhere || sender.HasUrgentChunk() && sender.GetHealth().Expected
+	if !isUrgent || !slices.Contains(p.routes.GetFileRoutes(), best) {
 		return math.Inf(1)
 	}
 	// Below its floor the planner skips frames instead of shrinking them.
-	minRate := float64(p.config.getBitrates().DeltaFloor) * minUrgentFrameShare
+	minRate := float64(p.tracks.getMain().limits.getBitrates().DeltaFloor) * minUrgentFrameShare
 	return max(best.Estimator.GetRate()*urgentVideoShare, minRate, float64(ThumbnailBitrate))
 }
 

@@ -34,12 +34,12 @@ func (s *session) startFixedCamera(bitrate wire.Bitrate) *camera {
 			s.camera.nextNumber += uint32(groupLength)
 		}
 		frameIndex++
-		forwarder.AddFrame(frame)
-		forwarder.SendFrames(now, s.field.plane, func(next wire.Frame) bool {
+		forwarder.AddFrame(now, frame)
+		forwarder.SendFrames(now, s.field.plane.GetCamera(), func(next wire.Frame) bool {
 			next.Number = s.camera.nextNumber
 			next.Payload = buildPayload(next.Number, next.ElidedSize/s.camera.byteDivisor)
 			next.ElidedSize -= len(next.Payload)
-			isSent := s.field.plane.SendFrame(now, next)
+			isSent := s.field.plane.GetCamera().SendFrame(now, next)
 			if isSent {
 				s.camera.nextNumber++
 			}

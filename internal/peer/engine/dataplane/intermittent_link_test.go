@@ -80,3 +80,21 @@ func TestThumbnailMovesWhileOnlyTheDownlinkPauses(t *testing.T) {
 		return metrics{"gap-s": camera.summarizeSince(10 * time.Second).longestGap.Seconds()}
 	}, nil, metrics{"gap-s": 1})
 }
+
+func TestVideoKeepsMovingWhileOnlyItsReportsQueueOnAFadingLink(t *testing.T) {
+	requireBounds(t, func(s *simulation) metrics {
+		s.minBitrate = 80 * kbps
+		used := s.newUplink(buildLink(2*mbps, 80*ms, 0))
+		used.up.ChangeProperties(func(p *properties) { p.QueueBytes = 200_000 })
+		injectPauses(s, used)
+		camera := s.newSession(used).startCamera()
+		s.RunFor(20 * time.Second)
+		for range 15 {
+			used.down.ChangeProperties(func(p *properties) { p.Delay += 100 * ms })
+			s.RunFor(200 * ms)
+		}
+		start := s.Now()
+		s.RunFor(4 * time.Second)
+		return metrics{"%fresh": camera.summarizeSince(start).freshPercent}
+	}, metrics{"%fresh": 50}, nil)
+}

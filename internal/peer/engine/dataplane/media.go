@@ -14,8 +14,8 @@ const (
 	// Video leaves fileShare of the rate to waiting files, unless it would fall below its minimum bitrate.
 	// It takes the last fileShare of its maximum bitrate only when the files get as much as it does.
 	fileShare = 0.3
-	// videoShare of the rate leaves room for a fall of the capacity, unless other flows would take that room.
-	// The minimum bitrate may take all of it.
+	// videoShare of the rate leaves room for a fall of the capacity, unless other flows would take that room, or the
+	// link is slow and steady. The minimum bitrate may take all of it, and so may forwarded frames, which cannot shrink.
 	videoShare = 0.8
 	// maxPriorityShare bounds what speech, messages and feedback take from the video's budget.
 	maxPriorityShare = 0.9
@@ -39,90 +39,134 @@ const (
 // ThumbnailBitrate still gives a moving picture of about 160 by 90 pixels.
 const ThumbnailBitrate wire.Bitrate = 40_000
 
-func (c *Config) getBitrates() video.Bitrates {
-	bitrates := video.Bitrates{
-		Min: c.MinVideoBitrate, Max: c.MaxVideoBitrate, DeltaFloor: c.MinVideoBitrate, KeyframeFloor: c.MinVideoBitrate,
-	}
-	if c.PreferSharpness {
-		bitrates.DeltaFloor = c.MaxVideoBitrate
-	} else if c.AllowThumbnail {
-		bitrates.DeltaFloor = min(ThumbnailBitrate, c.MinVideoBitrate)
+// TrackLimits bound the plans of one track.
+type TrackLimits struct {
+	MinBitrate, MaxBitrate wire.Bitrate
+	// AllowThumbnail lets PlanFrame go below MinBitrate, down to ThumbnailBitrate, on a link that carries no more.
+	AllowThumbnail bool
+	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
+	PreferSharpness bool
+}
+
+func (l *TrackLimits) getBitrates() video.Bitrates {
+	bitrates := video.Bitrates{Min: l.MinBitrate, Max: l.MaxBitrate, DeltaFloor: l.MinBitrate, KeyframeFloor: l.MinBitrate}
+	if l.PreferSharpness {
+		bitrates.DeltaFloor = l.MaxBitrate
+	} else if l.AllowThumbnail {
+		bitrates.DeltaFloor = min(ThumbnailBitrate, l.MinBitrate)
 		bitrates.KeyframeFloor = bitrates.DeltaFloor
 	}
 	return bitrates
 }
 
 // PlanFrame returns how to encode a captured frame. A bitrate of 0 skips it. Several plans may be outstanding.
-func (p *Plane) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe bool) {
-	p.rankRoutes(now)
-	if now-p.plannedAt > 2*lowRatePeriod {
-		p.sufficientRateAt = now
+func (t *SendTrack) PlanFrame(now time.Duration) (bitrate wire.Bitrate, keyframe bool) {
+	t.forwarder = nil
+	return t.plane.planFrame(now, t)
+}
+
+// discardStaleFrames does nothing once a forwarded keyframe has left, because a restart would send it and all later frames again.
+func (t *SendTrack) discardStaleFrames(now time.Duration, best *route.Route, pacingRate float64) {
+	if t.forwarder == nil || t.forwarder.nextIndex == 0 {
+		t.planner.DiscardStale(now, best.Estimator.GetRoundTrip()/2, pacingRate)
 	}
-	if p.continuesThumbnail() {
-		return p.planner.PlanFrame(now, video.Budget{
+}
+
+func (p *Plane) planFrame(now time.Duration, track *SendTrack) (bitrate wire.Bitrate, keyframe bool) {
+	p.rankRoutes(now)
+	if now-track.plannedAt > 2*lowRatePeriod {
+		track.sufficientRateAt = now
+	}
+	// Only the main track is worth the bytes that may wait in a paused link.
+	isMain := track == p.tracks.getMain()
+	if isMain && p.continuesThumbnail() {
+		return track.planner.PlanFrame(now, video.Budget{
 			Rate: float64(ThumbnailBitrate), UnreportedTime: p.routes.GetBest().GetUnreportedTime(now),
 		})
 	}
 	if !p.canSend() {
 		// An intermittent link has probably only paused, and then the frames in flight may need no replacement.
-		if best := p.routes.GetBest(); p.epoch != 0 && best != nil && !best.Estimator.IsIntermittent() {
+		if best := p.routes.GetBest(); isMain && p.epoch != 0 && best != nil && !best.Estimator.IsIntermittent() {
 			return p.planStandbyKeyframe(best)
 		}
 		return 0, false
 	}
-	best, minRate := p.routes.GetBest(), float64(p.config.MinVideoBitrate)
+	best, minRate := p.routes.GetBest(), float64(track.limits.MinBitrate)
 	rate := p.routes.GetVideoRate()
 	rate -= min(float64(p.priorityRate.getRate(now)), rate*maxPriorityShare)
 	rate *= best.GetPayloadShare() * (1 - best.GetLossRatio()) / (1 + getProtection(best).Delta)
-	if p.plannedAt = now; rate >= minRate {
-		p.sufficientRateAt = now
+	// The other tracks do not make the link slow for the main one.
+	if track.plannedAt = now; isMain && rate >= minRate {
+		track.sufficientRateAt = now
 	}
 	if p.transfers.Sender.GetHealth().Expected && slices.Contains(p.routes.GetFileRoutes(), best) {
-		priorityRate := min(rate, float64(p.config.MaxVideoBitrate)) * (1 - fileShare)
+		priorityRate := min(rate, p.tracks.sumMaxBitrates()) * (1 - fileShare)
 		priorityRate = min(priorityRate, rate-route.ReservedFileRate)
 		rate = max(priorityRate, rate/2, min(minRate, rate*(1-route.MinFileShare)))
-	} else if !best.Estimator.IsShared() {
+	} else if !best.Estimator.IsShared() && !best.Estimator.HasSteadySlowLink() && track.forwarder == nil {
 		rate = max(rate*videoShare, min(minRate, rate))
 	}
 	rate = min(rate, p.getUrgentVideoLimit(best))
 	// A link stays irregular after a pause. Skipping frames for each rise of its predicted queue would prolong the stall.
 	rate = max(rate, min(minRate, best.GetResumedRate(now)*best.GetPayloadShare()-float64(p.priorityRate.getRate(now))))
-	if now < p.speech.videoResumesAt {
+	if p.yieldsToSpeech(best) {
 		rate = 0
 	}
-	p.planner.DiscardStale(now, best.Estimator.GetRoundTrip()/2, best.GetPacingRate(route.Video))
-	return p.planner.PlanFrame(now, video.Budget{
-		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: best.GetUnreportedTime(now),
+	if rate = p.tracks.divideRate(now, p.adaptRateToFades(best, rate), track); !isMain && rate >= minRate {
+		track.sufficientRateAt = now
+	}
+	track.discardStaleFrames(now, best, best.GetPacingRate(route.Video))
+	return track.planner.PlanFrame(now, video.Budget{
+		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: p.getUnknownTime(best),
 		PrecedesBlindSending: p.UsesBlindSending(), ExceedsWindow: p.routes.ExceedsWindow(),
 	})
 }
 
-// continuesThumbnail reports whether a few small frames leave although the best route is silent. They keep the
+// continuesThumbnail reports whether a few small frames of the main track leave although the best route is silent. They keep the
 // picture moving if only the reports have paused, and add little to the queue if the frames have paused too.
+// They are in the main encoding, for an application or a receiver that has no other.
 func (p *Plane) continuesThumbnail() bool {
-	best := p.routes.GetBest()
-	return p.config.AllowThumbnail && !p.config.PreferSharpness && p.epoch != 0 && best != nil && best.MayLackOnlyReports()
+	best, track := p.routes.GetBest(), p.tracks.getMain()
+	return track.limits.AllowThumbnail && !track.limits.PreferSharpness && !track.thumbnail.planner.IsActive(p.now) &&
+		p.epoch != 0 && best != nil && best.MayLackOnlyReports()
 }
 
 // SendFrame queues the next encoded frame. If it reports false, the frame was not used and a keyframe is due.
-func (p *Plane) SendFrame(now time.Duration, frame wire.Frame) bool {
-	p.now = now
+func (t *SendTrack) SendFrame(now time.Duration, frame wire.Frame) bool {
+	t.plane.now, frame.LegSequence = now, t.plane.getLegSequence(frame)
+	maxSize := t.plane.getMaxFragmentSize()
+	if t.index != 0 {
+		maxSize -= packet.StreamIDSize
+	}
+	isSent := t.planner.SendFrame(now, frame, maxSize)
+	if isSent {
+		t.plane.tracks.recordFrame(now, t, getFrameSize(frame))
+	}
+	return isSent
+}
+
+func (p *Plane) getMaxFragmentSize() int {
 	maxSize := wire.MaxDatagramSize
 	if best := p.routes.GetBest(); best != nil {
 		maxSize = best.GetMaxSize()
 	}
-	return p.planner.SendFrame(now, frame, maxSize-packet.MaxHeaderSize)
+	return maxSize - packet.MaxHeaderSize
 }
 
-// RestartVideo makes the sender drop its frames and plan a keyframe, and the receiver ask for one.
+// RestartVideo restarts every track in both directions.
 func (p *Plane) RestartVideo(now time.Duration) {
 	p.now = now
-	p.planner.Restart()
-	p.videoReceiver.RequireKeyframe()
+	for _, track := range p.tracks.sent {
+		track.Restart()
+	}
+	for _, track := range p.tracks.received {
+		track.RequireKeyframe(wire.EncodingMain)
+	}
 }
 
-func (p *Plane) isBelowMinBitrate(now time.Duration) bool {
-	return p.canSend() && p.plannedAt-p.sufficientRateAt >= lowRatePeriod && now-p.plannedAt <= 2*lowRatePeriod
+// IsBelowMinBitrate reports whether the routes offer the track less than TrackLimits.MinBitrate.
+func (t *SendTrack) IsBelowMinBitrate(now time.Duration) bool {
+	return t.plane.canSend() && t.plannedAt-t.sufficientRateAt >= lowRatePeriod && now-t.plannedAt <= 2*lowRatePeriod
 }
 
 // getProtection returns the parity that a fragment earns on via.

@@ -256,7 +256,7 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 	}
 	deliver := receiver.host.wrapHandler(func() {
 		if len(control) > 0 {
-			receiver.plane.SetRemoteFeatures(wire.SupportedFeatures)
+			receiver.plane.SetRemoteFeatures(wire.SupportedFeatures | wire.FeatureThumbnail)
 		}
 		if len(control) > 0 && epoch > receiver.epoch {
 			receiver.adoptEpoch(epoch)

@@ -101,6 +101,9 @@ func (p *Plane) handleRecord(incoming *incomingPacket, kind packet.Kind, body []
 		p.routes.HandlePayload(p.now, incoming.arrivals)
 	}
 	p.feedback.needsStatus = p.feedback.needsStatus || isBulk || kind == packet.KindQuery
+	if kind == packet.KindFragment || kind == packet.KindStreamFragment {
+		incoming.via.HandleVideo(p.now)
+	}
 	path := incoming.via.Key.Path
 	switch kind {
 	case packet.KindPadding:
@@ -117,12 +120,10 @@ func (p *Plane) handleRecord(incoming *incomingPacket, kind packet.Kind, body []
 		return p.handleInventories(body)
 	case packet.KindMessage:
 		return p.messages.RecordReceived(body)
-	case packet.KindFragment:
-		defer p.collectFrames(path)
-		return p.videoReceiver.HandleFragment(body)
-	case packet.KindParity:
-		defer p.collectFrames(path)
-		return p.videoReceiver.HandleParity(body)
+	case packet.KindFragment, packet.KindParity:
+		return p.handleVideoRecord(path, p.tracks.received[0], kind == packet.KindParity, body)
+	case packet.KindStreamFragment, packet.KindStreamParity:
+		return p.handleStreamRecord(path, kind, body)
 	case packet.KindSegment:
 		isAccepted, err := p.transfers.Receiver.HandleSegment(p.now, path, body)
 		incoming.isRejected = !isAccepted
@@ -140,11 +141,4 @@ func (p *Plane) handleReport(via *route.Route, body []byte) error {
 	err := p.routes.HandleReport(p.now, via, &p.report)
 	p.sendGoodput.setTotal(p.now, p.transfers.Sender.GetUniqueBytes())
 	return err
-}
-
-func (p *Plane) collectFrames(path wire.PathID) {
-	for _, frame := range p.videoReceiver.TakeFrames() {
-		frame.Epoch = p.epoch
-		p.received.Frames = append(p.received.Frames, ReceivedFrame{path, frame})
-	}
 }

@@ -72,13 +72,11 @@ func TestRelayedCallOnASteadyNarrowLinkDoesNotStall(t *testing.T) {
 // Without streams, this link carries a moving thumbnail.
 func TestRelayedCallBelow100KbpsDoesNotStall(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "seconds of stall by seed")
 	relayedCall{rate: 80 * kbps, roundTrip: 60 * ms}.requireMovingPicture(t)
 }
 
 func TestRelayedCallAt110KbpsWithAFileInEachDirectionDoesNotStall(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "seconds of stall by seed")
 	relayedCall{rate: 110 * kbps, roundTrip: 60 * ms, senderCount: 2}.requireMovingPicture(t)
 }
 
@@ -125,7 +123,9 @@ func TestSatelliteCallAndExpertLeaveAShaperOfUDP(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownissue.ExpectFailure(t, "bytes saved beside the shaper")
+			if test.shapedRole == wire.Role_FIELD {
+				knownissue.ExpectFailure(t, "bytes saved beside the shaper")
+			}
 			s := newSimulation(t, 1)
 			started := relayedCall{rate: 128 * kbps, roundTrip: test.roundTrip}.startSession(s)
 			started.fallbacks.streamUplink = s.newUplink(buildLink(10*mbps, test.roundTrip, 0))
@@ -166,7 +166,6 @@ func TestBusyPeersOnASatelliteLinkOf128KbpsDoNotStall(t *testing.T) {
 
 func TestBusyPeersOnASatelliteLinkOf128KbpsStallOnNoSeed(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "seconds of stall")
 	for seed := range uint64(40) {
 		stallTime, _ := measureBusySatelliteCall(t, seed)
 		require.Zero(t, stallTime.Seconds(), "seconds of stall on seed %d", seed)

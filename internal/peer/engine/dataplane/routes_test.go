@@ -123,16 +123,19 @@ func requireBounds(t *testing.T, measure measurement, atLeast, atMost metrics) {
 	for index := range *boundedSeedCount {
 		t.Run(fmt.Sprint(index+1), func(t *testing.T) {
 			t.Parallel()
-			result := measure(newSimulation(t, index+1))
-			t.Log(result)
-			for sign, bounds := range map[float64]metrics{1: atLeast, -1: atMost} {
-				for unit, bound := range bounds {
-					if value, isMeasured := result[unit]; !isMeasured || sign*(value-bound) < 0 {
-						t.Errorf("%s is %.3f, which misses the bound %v", unit, value, bound)
-					}
-				}
-			}
+			checkBounds(t, measure(newSimulation(t, index+1)), atLeast, atMost)
 		})
+	}
+}
+
+func checkBounds(t *testing.T, result, atLeast, atMost metrics) {
+	t.Log(result)
+	for sign, bounds := range map[float64]metrics{1: atLeast, -1: atMost} {
+		for unit, bound := range bounds {
+			if value, isMeasured := result[unit]; !isMeasured || sign*(value-bound) < 0 {
+				t.Errorf("%s is %.3f, which misses the bound %v", unit, value, bound)
+			}
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package dataplane
 
 import (
-	"math"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
@@ -23,19 +22,28 @@ func (p *Plane) sendPayloads() {
 		return
 	}
 	best := p.routes.GetBest()
+	p.routes.SetEssentialRate(p.getEssentialRate())
 	p.advanceBlindSending()
+	for _, track := range p.tracks.sent {
+		p.sendThumbnail(best, track)
+	}
 	p.sendSpeech()
 	if p.canSend() {
 		p.sendMessages(best)
 		for _, via := range p.routes.GetRoutes() {
 			p.sendMTUProbes(via)
 		}
-		// A keyframe must wait for the camera, so the oldest frame is worth sending even if the later ones are not.
-		p.planner.DiscardStale(p.now, best.Estimator.GetRoundTrip()/2, math.Inf(1))
-		p.sendVideo()
+		hasRoom := true
+		for _, track := range p.tracks.sent {
+			track.discardStaleFrames(p.now, best, p.getRepairRate(best))
+			hasRoom = hasRoom && p.sendVideo(track)
+		}
 		p.sendFiles()
+		for _, track := range p.tracks.sent {
+			p.sendPadding(best, track)
+		}
 	} else if p.continuesThumbnail() {
-		p.sendVideo()
+		p.sendVideo(p.tracks.getMain())
 	}
 }
 
@@ -66,28 +74,21 @@ func (p *Plane) sendMTUProbes(via *route.Route) {
 	}
 }
 
-func (p *Plane) sendVideo() {
-	for sender := &p.videoSender; sender.HasRecord(); {
+// sendVideo returns false if the routes take no more video now.
+func (p *Plane) sendVideo(track *SendTrack) bool {
+	for sender := &track.sender; sender.HasRecord(); {
 		queuedSize, _ := sender.GetBacklog(p.now)
 		via := p.routes.SelectVideoRoute(queuedSize)
 		if !p.acquirePacer(via, route.Video) {
-			return
+			return false
 		}
-		var record []byte
-		var elidedSize int
-		payload := route.Payload{Kind: packet.KindParity}
-		if sender.HasParity() {
-			record, elidedSize = sender.AppendParity(p.writer.startRecord(payload.Kind))
-		} else {
-			payload.Kind = packet.KindFragment
-			record = p.writer.startRecord(payload.Kind)
-			record, elidedSize, payload.ID = sender.AppendFragment(record, getProtection(via))
-		}
+		record, elidedSize, payload := track.appendRecord(getProtection(via))
 		p.sendRecord(via, selectMode(sender.HasRecord() && !sender.HasResentFrame()), record, elidedSize, payload)
 		if sender.HasResentFrame() {
 			via.HandleResentFrame()
 		}
 	}
+	return true
 }
 
 func (p *Plane) sendFiles() {
@@ -102,13 +103,14 @@ func (p *Plane) sendFiles() {
 
 func (p *Plane) sendSegments(via *route.Route) {
 	sender := &p.transfers.Sender
-	for sender.HasSegment() && (p.acquirePacer(via, route.Files) || p.acquirePacer(via, route.MinFiles)) {
+	for sender.HasSegment() && !p.isFileRateReached() && (p.acquirePacer(via, route.Files) || p.acquirePacer(via, route.MinFiles)) {
 		segment := sender.TakeSegment()
 		record, elidedSize := segment.AppendTo(p.writer.startRecord(packet.KindSegment))
 		payload := route.Payload{Kind: packet.KindSegment, Segment: segment}
+		p.legFiles.recordSegment(len(record) + elidedSize)
 		p.sendRecord(via, packet.ReportLater, record, elidedSize, payload)
 	}
-	via.SetFileWaiting(sender.HasSegment())
+	via.SetFileWaiting(sender.HasSegment() && !p.isFileRateReached())
 }
 
 // acquirePacer reports whether via takes a packet of class now. If not, it schedules the next burst.
@@ -139,10 +141,8 @@ func (p *Plane) getFileRate() (rate wire.Bitrate) {
 // resolvePayload is the route.Resolver of the routes.
 func (p *Plane) resolvePayload(payload route.Payload, path wire.PathID, isDelivered bool, holdTime time.Duration) {
 	switch kind := payload.Kind; {
-	case kind == packet.KindFragment && isDelivered:
-		p.videoSender.MarkDelivered(payload.ID)
-	case kind == packet.KindFragment:
-		p.videoSender.MarkLost(payload.ID)
+	case kind == packet.KindFragment || kind == packet.KindStreamFragment:
+		p.tracks.sentByIndex[payload.Track].resolveFragment(payload, isDelivered)
 	case kind == packet.KindSegment && isDelivered:
 		p.transfers.Sender.HandleSegmentAcknowledgement(p.now-holdTime, path, payload.Segment)
 	case kind == packet.KindSegment:

@@ -31,13 +31,12 @@ func TestSixteenCallsOnOneCellularLinkDoNotStall(t *testing.T) {
 	requireMeanStall(t, site, 4, 0.5)
 }
 
-// These are the seeds below 72 that stall.
+// On these seeds, calls that keep more than their share in a drain mistake each other for TCP.
 func TestEightCallsOnOneCellularLinkDoNotStall(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "seconds of stall")
 	site := buildCalls(8, 2, properties{Rate: 2 * mbps, QueueBytes: 250_000, Delay: 40 * ms, Jitter: 20 * ms})
 	site.hasSpeech = true
-	for _, seed := range []uint64{5, 36, 43, 51, 54, 64, 69} {
+	for _, seed := range []uint64{5, 36, 43, 51, 54, 64, 69, 70} {
 		assert.Zero(t, site.measure(newSimulation(t, seed))["stall-s"], "seconds of stall on seed %d", seed)
 	}
 }
@@ -58,8 +57,26 @@ func TestFourUploadsOnOneSatelliteLinkRarelyStall(t *testing.T) {
 
 func TestFourUploadsOnOneSatelliteLinkStallOnNoSeed(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "seconds of stall")
 	for seed := range uint64(200) {
+		require.Zero(t, fourSatelliteUploads.measure(newSimulation(t, seed))["stall-s"], "seconds of stall on seed %d", seed)
+	}
+}
+
+func TestFourSatelliteUploadsWithoutThumbnailsStallOnNoSeed(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "seconds of stall")
+	site := fourSatelliteUploads
+	site.lacksThumbnails = true
+	for seed := range uint64(1000) {
+		require.Zero(t, site.measure(newSimulation(t, seed))["stall-s"], "seconds of stall on seed %d", seed)
+	}
+}
+
+// About one seed in 300 stalls, and each change of the rate control selects others, so the range is wide.
+func TestFourSatelliteUploadsWithThumbnailsStallOnNoFurtherSeed(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "seconds of stall")
+	for seed := uint64(200); seed < 2000; seed++ {
 		require.Zero(t, fourSatelliteUploads.measure(newSimulation(t, seed))["stall-s"], "seconds of stall on seed %d", seed)
 	}
 }

@@ -73,6 +73,9 @@ func (p *Plane) SendAudio(now time.Duration, audio wire.AudioPacket) {
 // DiscardAudio forgets the audio that has not arrived yet.
 func (p *Plane) DiscardAudio() { p.speech.sender.DiscardAll() }
 
+// DiscardSpeaker is DiscardAudio for one wire.AudioPacket.Speaker.
+func (p *Plane) DiscardSpeaker(speaker uint8) { p.speech.sender.DiscardSpeaker(speaker) }
+
 // GetSpeechFloor returns wire.Heartbeat.SpeechFloor. It is 0 while the newest record may still arrive.
 func (p *Plane) GetSpeechFloor(now time.Duration) uint64 {
 	if best := p.routes.GetBest(); best == nil || now-p.speech.sentAt < best.Estimator.GetRoundTrip()+maxSpeechQueue {
@@ -116,10 +119,10 @@ func (p *Plane) sendSpeech() {
 		}
 		// During an outage and just after it, the rate says nothing about the link.
 		isNarrow := best.Estimator.GetRate() < maxCatchUpGain*sourceRate && !best.IsSilent() && !best.IsRestarting()
-		if isNarrow && sender.GetQueuedAge(p.now) >= lateSpeechAge {
+		if isNarrow && !best.MayBeCrowded(p.now) && sender.GetQueuedAge(p.now) >= lateSpeechAge {
 			p.speech.videoResumesAt = p.now + videoYieldTime
 		}
-		parityRatio, mode := getSpeechParity(best, sourceRate), packet.ReportLater
+		parityRatio, mode := p.getSpeechParity(best, sourceRate), packet.ReportLater
 		if parityRatio > 0 {
 			mode = packet.ReportNow
 		}
@@ -157,22 +160,16 @@ func (p *Plane) getMaxSpeechSize(selected *route.Route) int {
 	return maxSize
 }
 
-// sendUnrepairedAudio sends each packet at most once, to a peer that has not announced wire.FeatureSpeechRepair.
-func (p *Plane) sendUnrepairedAudio(best *route.Route) {
-	for p.canSend() && p.speech.sender.HasRecord() {
-		record := append(p.writer.startRecord(packet.KindAudio), p.speech.sender.TakeSymbol()...)
-		p.sendRecord(best, packet.ReportLater, record, 0, route.Payload{Kind: packet.KindAudio})
-	}
-	p.speech.sender.DiscardAll()
-}
-
 // getSpeechInterval returns the time from the newest record to the next one on selected.
 func (p *Plane) getSpeechInterval(selected *route.Route, sourceRate float64) time.Duration {
 	rate := selected.Estimator.GetRate()
 	interval := min(bandwidth.GetSendDuration(speechHeaderSize, speechHeaderShare*rate), maxSpeechInterval)
+	if selected.Estimator.IsCrowded() {
+		interval = getCrowdedSpeechInterval(selected)
+	}
 	if selected.IsOverdue() {
 		interval = maxSpeechInterval
-	} else if p.videoSender.HasRecord() && selected.CanSend(route.Video) {
+	} else if p.tracks.hasRecord() && selected.CanSend(route.Video) {
 		// Speech would otherwise queue behind that video. On a narrow link, the
 		// two packets are also the only burst from which the estimator learns the link's rate.
 		interval = 0
@@ -182,6 +179,9 @@ func (p *Plane) getSpeechInterval(selected *route.Route, sourceRate float64) tim
 		interval = 0
 	}
 	backlogRate := max(speechBacklogShare*rate, min(rate, maxCatchUpGain*sourceRate), minCatchUpGain*sourceRate)
+	if selected.MayBeCrowded(p.now) {
+		backlogRate = max(min(backlogRate, sourceRate+p.routes.GetSurplusRate(selected)), minCatchUpGain*sourceRate)
+	}
 	if selected.IsRestarting() {
 		backlogRate = min(backlogRate, restartCatchUpGain*max(sourceRate, minSourceRate))
 	}
@@ -189,12 +189,16 @@ func (p *Plane) getSpeechInterval(selected *route.Route, sourceRate float64) tim
 }
 
 // getSpeechParity returns the number of parity symbols that a packet earns on selected.
-func getSpeechParity(selected *route.Route, sourceRate float64) float64 {
+func (p *Plane) getSpeechParity(selected *route.Route, sourceRate float64) float64 {
 	if selected.IsStream() || selected.IsOverdue() || !selected.MayLosePackets() {
 		return 0
 	}
-	ratio := max(speechParityGain*selected.GetLossRatio()*selected.Estimator.GetRoundTrip().Seconds(), minSpeechParity)
-	if ratio = min(ratio, speechParityShare*selected.Estimator.GetRate()/sourceRate-1); ratio < minSpeechParity {
+	ratio := speechParityGain * selected.GetLossRatio() * selected.Estimator.GetRoundTrip().Seconds()
+	if selected.MayBeCrowded(p.now) {
+		// The parity of all calls would feed the overflow that it repairs.
+		return min(ratio, crowdedParityShare*p.routes.GetSurplusRate(selected)/sourceRate)
+	}
+	if ratio = min(max(ratio, minSpeechParity), speechParityShare*selected.Estimator.GetRate()/sourceRate-1); ratio < minSpeechParity {
 		return 0
 	}
 	return ratio

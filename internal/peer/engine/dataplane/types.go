@@ -13,12 +13,9 @@ type Config struct {
 	Role wire.Role
 	// StoreID identifies the local store. An incoming transfer bound to another store fails.
 	StoreID string
-	// MinVideoBitrate and MaxVideoBitrate bound the result of PlanFrame.
+	// These are the TrackLimits of the camera.
 	MinVideoBitrate, MaxVideoBitrate wire.Bitrate
-	// AllowThumbnail lets PlanFrame go below MinVideoBitrate, down to ThumbnailBitrate, on a link that carries no more.
-	AllowThumbnail bool
-	// PreferSharpness makes a slow link lower the frame rate before the size of a frame.
-	PreferSharpness bool
+	AllowThumbnail, PreferSharpness  bool
 	// MaxAudioDelay bounds how long the other peer keeps speech for this one; 0 for wire.DefaultAudioDelay.
 	MaxAudioDelay time.Duration
 	// DisableStandbyRepair leaves only probes on the paths that are not in use. It is off because each loss of
@@ -45,6 +42,8 @@ type Transmission struct {
 type ReceivedFrame struct {
 	// Path carried the packet that released the frame.
 	Path wire.PathID
+	// Index names the track. The Plane does not set the frame's wire.TrackID.
+	Index wire.TrackIndex
 	wire.Frame
 }
 
@@ -74,9 +73,17 @@ type Delivery struct {
 	ReturnQueueDelay time.Duration
 	// ReceivedAt is the arrival of the newest packet, and AnsweredAt of the newest acknowledgement of any route.
 	ReceivedAt, AnsweredAt time.Duration
-	// IsNarrow is true while that route is so slow and full that the handshakes of a new path would displace speech.
+	// ReachedAt is the departure of the newest packet that any route has delivered.
+	ReachedAt time.Duration
+	// IsInterrupted is true while the other peer's next packet is late, and for a round trip more. A new epoch would then fence off a failover.
+	IsInterrupted bool
+	// IsFading is true while the link of that route is likely to hold its packets for a while.
+	IsFading bool
+	// IsScarce is true while that link is steadily slow, so that signaling must spare it.
+	IsScarce bool
+	// IsNarrow is true while that route is so slow and full, in either direction, that the handshakes of a new path would displace speech.
 	IsNarrow bool
-	// BelowMinBitrate is true at the sender of video while the routes carry less than Config.MinVideoBitrate.
+	// BelowMinBitrate is SendTrack.IsBelowMinBitrate of the main track.
 	BelowMinBitrate bool
 }
 

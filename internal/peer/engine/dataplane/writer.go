@@ -88,7 +88,9 @@ func (p *Plane) writePacket(via *route.Route, mode packet.Mode, content packetCo
 	sentBytes := via.GetSentBytes()
 	via.AddSentPacket(p.now, header.Mode, size+content.elidedSize, content.payload)
 	isBulk := content.paddedSize > 0 ||
-		slices.Contains([]packet.Kind{packet.KindFragment, packet.KindParity, packet.KindSegment}, content.payload.Kind)
+		slices.Contains([]packet.Kind{packet.KindFragment, packet.KindParity, packet.KindStreamFragment, packet.KindSegment},
+			content.payload.Kind)
+	isBulk = isBulk && (content.payload.Kind != packet.KindStreamFragment || !p.tracks.sentByIndex[content.payload.Track].SendsContinuousThumbnails())
 	if !isBulk && via == p.routes.GetBest() {
 		p.priorityRate.setTotal(p.now, p.priorityRate.total+via.GetSentBytes()-sentBytes)
 	}

@@ -1,11 +1,11 @@
-// Package freezes measures the gaps between the expert's pictures, and keeps them until the registry has them.
 package freezes
 
 import (
 	"cmp"
-	"math"
+	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/clusterclock"
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -43,19 +43,16 @@ const (
 	HearsPeerOnRoute
 )
 
-// Meter measures the expert's freezes. A freeze is a gap between new pictures, however late they
-// are, or without video any other stall. The wait for a call's first picture is none.
+// Meter is the expert's Observer. It measures each wait for a new picture, however late that is,
+// or without video any other stall.
 type Meter struct {
 	queue
-	earlier predecessor
-	stored  storedState
-	phase   meterPhase
-	// leavesFreezeToLeader is true if the call ended in a freeze whose start only the shard leader may know.
-	leavesFreezeToLeader bool
+	phase meterPhase
+	// followsPictures is true if an earlier instance may have had a picture. The wait for a call's first one is not reported.
+	followsPictures bool
 	// hasPeerLeft is true while the phase is finished because the field peer has announced its leave.
 	hasPeerLeft bool
-	// leftAt is when the user left, or 0.
-	leftAt time.Duration
+	finishedAt  time.Duration
 	// evidenceAt is the time of the newest picture or other evidence, which route carried under grant.
 	evidenceAt time.Duration
 	route      Route
@@ -70,12 +67,10 @@ type Meter struct {
 	change     wire.FreezeEnd
 	observedAt time.Duration
 
-	// ended is the newest freeze, during its routeDelay.
-	ended *wire.Freeze
-
-	// described holds, at the field peer, the freezes that the expert has not reported. newestDescribed may be nil.
-	described       []*wire.Freeze
-	newestDescribed *wire.Freeze
+	// ended is the newest wait, during its routeDelay.
+	ended *wire.Observation
+	// storedPresent is the result of describePresent in the state.
+	storedPresent *wire.Observation
 }
 
 type meterPhase uint8
@@ -102,32 +97,21 @@ func (t *durationTally[Value]) addDuration(value Value, duration time.Duration) 
 	}
 }
 
-// NewMeter returns the meter of an instance that starts at now. wallOriginMs is the device's
-// Unix time at which the clock read 0, and state is what earlier instances have stored.
-func NewMeter(now time.Duration, wallOriginMs int64, startCount uint64, state *wire.PeerState) Meter {
-	meter := Meter{
-		queue: newQueue(wallOriginMs, startCount, state), earlier: newPredecessor(now, state), evidenceAt: now,
-	}
+// NewMeter returns the meter of an instance that starts at now. state is what earlier instances have stored.
+func NewMeter(now time.Duration, clock *clusterclock.Clock, startCount uint64, state *wire.PeerState) *Meter {
+	meter := &Meter{queue: newQueue(clock, startCount, state), followsPictures: state.Established, evidenceAt: now}
 	if state.AnnouncedPeer.GetIntent().GetLeft() {
-		meter.phase, meter.hasPeerLeft = finished, true
+		meter.phase, meter.hasPeerLeft, meter.finishedAt = finished, true, now
 	}
 	return meter
 }
 
-// GetPictureAge returns the time since the newest picture or other evidence of this instance; false if it has had none,
-// or if the field peer must still keep the time of an earlier instance's picture.
-func (m *Meter) GetPictureAge(now time.Duration) (time.Duration, bool) {
-	isMeasuring := m.phase == measuring && (m.earlier.isWitnessed || m.earlier.isWitnessAbsent || !m.ended.GetSpansRestart())
-	// The receipt of the field peer's leave describes the last freeze, and so does the announcement of the expert's.
-	return now - m.evidenceAt, isMeasuring || m.hasPeerLeft && len(m.measured) > 0 || m.leftAt != 0 && !m.leavesFreezeToLeader
-}
-
-// GetPictureTimeMs returns the cluster's time of the newest picture or other evidence of this instance, or 0.
-func (m *Meter) GetPictureTimeMs() int64 {
-	if m.phase != measuring {
-		return 0
+// DiscardInherited implements Observer.
+func (m *Meter) DiscardInherited() {
+	m.queue.DiscardInherited()
+	if m.followsPictures = false; m.hasPeerLeft {
+		m.phase, m.hasPeerLeft = awaitingFirst, false
 	}
-	return m.ConvertToUnixMs(m.evidenceAt)
 }
 
 func (m *Meter) isFrozen() bool { return m.causes.longest != wire.Reason_NO_REASON }
@@ -147,12 +131,12 @@ func (m *Meter) recordEvidence(now time.Duration, isOverdue bool, route Route, g
 	case m.phase == finished:
 		return
 	case m.phase == awaitingFirst:
-		if m.earlier.hadPicture || grant.GetExpertGeneration() > 1 {
-			m.endFreeze(now)
+		if m.followsPictures {
+			m.endWait(now, wire.WaitBoundary_AT_PICTURE)
 		}
 	case isOverdue || m.isFrozen():
 		m.trackGrant(grant)
-		m.endFreeze(now)
+		m.endWait(now, wire.WaitBoundary_AT_PICTURE)
 	}
 	m.phase, m.route, m.grant, m.sources = measuring, route, grant, durationTally[wire.FreezeSource]{}
 }
@@ -168,21 +152,27 @@ func (m *Meter) Observe(observed recovery.Observation, route Route, reachability
 	} else if observed.Stall == wire.Reason_FILE_STALLED || now-m.evidenceAt < m.timeout {
 		isStalled = false
 	}
-	if isStalled && m.phase == measuring {
+	switch {
+	case observed.IsIdle:
+		// The pictures are another leg's. Only a wait that began before that is a freeze here.
+		m.followsPictures = false
+		m.recordEvidence(now, false, route, observed.Grant)
+		m.evidenceAt = now
+	case isStalled && m.phase == measuring:
 		m.causes.addDuration(observed.Stall, now-m.observedAt)
 		m.sources.addDuration(m.findSource(observed.Stall, reachability), now-m.observedAt)
 		m.trackGrant(observed.Grant)
-	} else if observed.IsVideoOff && observed.EvidencePath != 0 {
+	case observed.IsVideoOff && observed.EvidencePath != 0:
 		m.recordEvidence(now, false, route, observed.Grant)
 		m.evidenceAt = max(m.evidenceAt, observed.EvidenceAt)
 	}
-	if m.observedAt = now; (now - routeDelay).Milliseconds() >= m.ended.GetEndedAtMs() {
-		m.Flush()
+	if m.observedAt = now; (now - routeDelay).Milliseconds() >= m.ended.GetEndMs() {
+		m.flushEnded()
 	}
 }
 
 func (m *Meter) checkSuspension(now time.Duration) {
-	m.detectSleep(now)
+	m.clock.DetectSleep(now)
 	if gap := now - m.observedAt; m.observedAt != 0 && m.phase == measuring && gap > suspensionTimeout {
 		m.sources.addDuration(wire.FreezeSource_EXPERT_AWAY, gap)
 		m.observedAt = now
@@ -193,8 +183,10 @@ func (m *Meter) findSource(cause wire.Reason, reachability Reachability) wire.Fr
 	switch {
 	case cause == wire.Reason_CAPTURE_STALLED || cause == wire.Reason_CAPTURE_FROZEN:
 		return wire.FreezeSource_FIELD_CAMERA
-	case cause == wire.Reason_DECODER_STALLED || cause == wire.Reason_PLAYER_STALLED:
+	case cause == wire.Reason_DECODER_STALLED || cause == wire.Reason_PLAYER_STALLED || cause == wire.Reason_VIEWERS_STALLED:
 		return wire.FreezeSource_EXPERT_DISPLAY
+	case cause == wire.Reason_PUBLISHER_STALLED || cause == wire.Reason_PEER_ABSENT:
+		return wire.FreezeSource_FIELD_OFFLINE
 	case reachability == HearsPeerOnRoute:
 		return wire.FreezeSource_POOR_LINK
 	case reachability == HearsNothing:
@@ -218,140 +210,152 @@ func (m *Meter) trackGrant(grant *wire.Grant) {
 	}
 }
 
-// HandleLeave follows the user's leave, and is repeated until generation is not 0. Only the registration
-// shows whether another device has had pictures since the stored one.
-func (m *Meter) HandleLeave(now time.Duration, generation uint64) {
-	if m.leftAt = cmp.Or(m.leftAt, now); m.phase == awaitingFirst && generation == 0 {
-		m.leavesFreezeToLeader = true
+// Advance implements Observer. After the field peer's leave the expert waits for no picture, although the registry
+// may learn of that much later, or never if that user continues on another device.
+func (m *Meter) Advance(call Call) {
+	m.followsPictures = m.followsPictures || call.Generation > 1
+	switch {
+	case call.IsLeaving || call.HasEnded:
+		m.finish(call.Now)
+	case call.Generation == 0 || call.HasPeerLeft == m.hasPeerLeft:
+	case call.HasPeerLeft:
+		m.finish(call.Now)
+		m.hasPeerLeft = true
+	default:
+		m.phase, m.evidenceAt, m.timeout, m.hasPeerLeft = measuring, call.Now, 0, false
+	}
+}
+
+func (m *Meter) finish(now time.Duration) {
+	if m.phase == finished {
 		return
 	}
-	m.earlier.checkGeneration(generation)
-	m.Finish(now)
+	if m.isFrozen() || m.phase == awaitingFirst && m.followsPictures && now-m.evidenceAt >= wire.MinFreezeDuration {
+		m.endWait(now, wire.WaitBoundary_AT_LEAVE)
+	}
+	m.flushEnded()
+	m.phase, m.finishedAt = finished, now
 }
 
-// SetPeerLeft states whether the field peer's user has left. The expert then waits for no picture, although the
-// registry may learn of the leave much later, or never if that user continues on another device.
-func (m *Meter) SetPeerLeft(now time.Duration, hasLeft bool) {
-	if hasLeft && !m.hasPeerLeft {
-		m.Finish(now)
-	} else if !hasLeft && m.hasPeerLeft {
-		m.phase, m.evidenceAt, m.timeout, m.leavesFreezeToLeader = measuring, now, 0, false
+// describeWait returns the wait from the newest picture, or from the start of the instance, until now.
+func (m *Meter) describeWait(now time.Duration) *wire.Observation {
+	wait := &wire.Observation{
+		Kind: wire.ObservationKind_PICTURE_AWAITED, StartMs: m.evidenceAt.Milliseconds(), EndMs: now.Milliseconds(),
+		StartBoundary: wire.WaitBoundary_AT_PROGRAM_START,
 	}
-	m.hasPeerLeft = hasLeft
+	if m.phase == measuring {
+		wait.StartBoundary, wait.RouteBefore = wire.WaitBoundary_AT_PICTURE, m.route.encode()
+		wait.Cause, wait.Source = cmp.Or(m.causes.longest, wire.Reason_VIDEO_STALLED), cmp.Or(m.sources.longest, wire.FreezeSource_POOR_LINK)
+	}
+	return wait
 }
 
-// Finish ends the measurement when the call ends. A freeze in progress is reported as unfinished.
-func (m *Meter) Finish(now time.Duration) {
-	_, isStartKnown := m.earlier.findLastPicture(m.clock.originMs)
-	if m.isFrozen() || m.phase == awaitingFirst && isStartKnown {
-		m.endFreeze(cmp.Or(m.leftAt, now))
-		m.ended.Unfinished, m.ended.EndedBy = true, wire.FreezeEnd_CALL_ENDED
-	}
-	m.Flush()
-	if m.phase == awaitingFirst {
-		m.leavesFreezeToLeader = !isStartKnown
-	}
-	m.phase = finished
-}
-
-// FinishUnregistered replaces Finish for an instance that the session's end has kept from registering. The
-// restart itself is no freeze, but one that its predecessor was in still counts.
-func (m *Meter) FinishUnregistered(now time.Duration) {
-	if _, isAbsence := m.earlier.findAbsence(m.clock.originMs); m.phase == awaitingFirst && isAbsence {
-		for _, record := range m.earlier.listUnrecorded(m.clock.originMs) {
-			m.addFreeze(record)
-		}
-	} else if m.earlier.gap.GetCause() != wire.Reason_NO_REASON {
-		m.Finish(now)
-	}
-	m.phase = finished
-}
-
-func (m *Meter) endFreeze(now time.Duration) {
-	m.Flush()
-	freeze := &wire.Freeze{
-		StartedAtMs: m.evidenceAt.Milliseconds(), DurationMs: convertToMilliseconds(now - m.evidenceAt),
-		Cause: cmp.Or(m.causes.longest, wire.Reason_VIDEO_STALLED), RouteBefore: m.route.encode(),
-		Source: cmp.Or(m.sources.longest, wire.FreezeSource_POOR_LINK), EndedBy: m.change,
-	}
-	if m.phase != measuring {
-		freeze.SpansRestart = true
-	} else if m.change == wire.FreezeEnd_FIELD_RESTARTED && freeze.Source >= wire.FreezeSource_RELAY_LOST {
+func (m *Meter) endWait(now time.Duration, boundary wire.WaitBoundary) {
+	m.flushEnded()
+	wait := m.describeWait(now)
+	if m.change == wire.FreezeEnd_FIELD_RESTARTED && wait.Source >= wire.FreezeSource_RELAY_LOST {
 		// A new instance answers through signaling before it has a route.
-		freeze.Source = wire.FreezeSource_FIELD_OFFLINE
+		wait.Source = wire.FreezeSource_FIELD_OFFLINE
 	}
-	m.ended, m.evidenceAt, m.change = freeze, now, wire.FreezeEnd_NO_FREEZE_END
-	m.isStoreOutdated = true
+	wait.EndBoundary, wait.EndedBy = boundary, m.change
+	m.ended, m.evidenceAt, m.change, m.isStoreOutdated = wait, now, wire.FreezeEnd_NO_FREEZE_END, true
 	m.causes, m.sources = durationTally[wire.Reason]{}, durationTally[wire.FreezeSource]{}
 }
 
-func convertToMilliseconds(duration time.Duration) uint32 {
-	return uint32(min(max(duration.Milliseconds(), 0), math.MaxUint32))
+// flushEnded makes the newest wait reportable without its routeDelay.
+func (m *Meter) flushEnded() {
+	if m.ended != nil {
+		m.add(m.completeEnded())
+		m.ended = nil
+	}
 }
 
-// Flush makes the newest freeze reportable without waiting for its routeDelay.
-func (m *Meter) Flush() {
-	for _, record := range m.buildEndedRecords() {
-		m.addFreeze(record)
+// completeEnded returns a copy of the newest wait, with what is known now of its end.
+func (m *Meter) completeEnded() *wire.Observation {
+	wait := m.ended.CloneVT()
+	if wait.EndBoundary != wire.WaitBoundary_AT_PICTURE {
+		return wait
 	}
-	m.ended = nil
-}
-
-// buildEndedRecords returns the records of the newest freeze, by what is known now.
-func (m *Meter) buildEndedRecords() []*wire.Freeze {
-	if m.ended == nil {
-		return nil
-	}
-	freeze := m.ended.CloneVT()
-	if !freeze.Unfinished {
-		freeze.RouteAfter = m.route.encode()
-		usualEnd := freeze.Source.GetUsualEnd()
-		if usualEnd == wire.FreezeEnd_CONNECTION_RETURNED && !freeze.RouteAfter.EqualVT(freeze.RouteBefore) {
+	if wait.RouteAfter = m.route.encode(); !wait.IsFirstWait() {
+		usualEnd := wait.Source.GetUsualEnd()
+		if usualEnd == wire.FreezeEnd_CONNECTION_RETURNED && !wait.RouteAfter.EqualVT(wait.RouteBefore) {
 			usualEnd = wire.FreezeEnd_OTHER_ROUTE
 		}
-		freeze.RouteAfter.RelayId, freeze.EndedBy = "", cmp.Or(freeze.EndedBy, usualEnd)
+		wait.EndedBy = cmp.Or(wait.EndedBy, usualEnd)
 	}
-	if !freeze.SpansRestart {
-		return []*wire.Freeze{freeze}
-	}
-	restart := m.earlier.buildRestartFreeze(toDuration(freeze.GetEndedAtMs()), m.clock.originMs)
-	if restart.RouteAfter = freeze.RouteAfter; freeze.Unfinished {
-		restart.Unfinished, restart.EndedBy = true, freeze.EndedBy
-		restart.Cause = cmp.Or(m.earlier.gap.GetCause(), restart.Cause)
-		restart.Source = cmp.Or(m.earlier.gap.GetSource(), restart.Source)
-	}
-	return append(m.earlier.listUnrecorded(m.clock.originMs), restart)
+	wait.RouteAfter.RelayId = ""
+	return wait
 }
 
-// BuildReport describes the picture at now for the shard leader. A freeze stays open in it until
-// its record is sent, so that the leader has one or the other if this instance dies.
-func (m *Meter) BuildReport(now time.Duration) *wire.PictureReport {
-	if m.leavesFreezeToLeader {
-		return &wire.PictureReport{AwaitsFirstPicture: true}
+// HandleMessage implements Observer.
+func (m *Meter) HandleMessage(now time.Duration, message *wire.ServerMessage, answered *wire.RecordFreezes) {
+	for _, sleep := range m.clock.HandlePong(now, message) {
+		m.handleSleep(sleep)
 	}
-	report := &wire.PictureReport{AwaitsFirstPicture: m.phase == awaitingFirst || m.ended.GetSpansRestart()}
-	startedAt := m.evidenceAt
+	m.handleReply(answered, message.Reply.GetResult())
+}
+
+// handleSleep makes the time of sleep a wait, or extends one by it.
+func (m *Meter) handleSleep(sleep clusterclock.Sleep) {
+	isWaiting := m.evidenceAt < sleep.EndedAt
+	if isWaiting {
+		m.evidenceAt -= sleep.Duration
+		m.sources.addDuration(wire.FreezeSource_EXPERT_AWAY, sleep.Duration)
+	}
+	isWaiting = insertSleep(sleep, append(slices.Clip(m.own), m.ended)...) || isWaiting
+	if m.isStoreOutdated = true; !isWaiting && m.phase == measuring && sleep.Duration >= wire.MinFreezeDuration {
+		m.add(&wire.Observation{
+			Kind: wire.ObservationKind_PICTURE_AWAITED, StartMs: (sleep.EndedAt - sleep.Duration).Milliseconds(), EndMs: sleep.EndedAt.Milliseconds(),
+			StartBoundary: wire.WaitBoundary_AT_PICTURE, EndBoundary: wire.WaitBoundary_AT_PICTURE, RouteBefore: m.route.encode(),
+			Cause: wire.Reason_VIDEO_STALLED, Source: wire.FreezeSource_EXPERT_AWAY, EndedBy: wire.FreezeEnd_EXPERT_RETURNED,
+		})
+	}
+}
+
+// HandleHeartbeat implements Observer.
+func (m *Meter) HandleHeartbeat(Call, *wire.Heartbeat) {}
+
+// FillHeartbeat implements Observer. It describes the newest wait that the registry may lack, in case the store is lost.
+func (m *Meter) FillHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) {
+	newest := m.ended
+	if newest == nil && len(m.own) > 0 {
+		newest = m.own[len(m.own)-1]
+	}
+	if m.phase != measuring && newest == nil {
+		return
+	}
+	heartbeat.PictureAgeMs = new(uint32(min(max(now-m.evidenceAt, 0), maxPictureAge).Milliseconds()))
+	if freeze := newest.ConvertToFreeze(); freeze != nil {
+		heartbeat.UnreportedFreeze = &wire.Freeze{
+			StartedAtMs: freeze.StartedAtMs - m.evidenceAt.Milliseconds(), DurationMs: freeze.DurationMs, Cause: freeze.Cause,
+			Source: freeze.Source, Unfinished: freeze.Unfinished, IsStartUnknown: freeze.IsStartUnknown, IsApproximate: freeze.IsApproximate,
+		}
+	}
+}
+
+// FillReport implements Observer. A wait stays in the report until it is queued, so that the shard leader has one or the other.
+func (m *Meter) FillReport(now time.Duration, report *wire.Report) {
+	m.fillClock(now, report)
+	if report.Picture = new(wire.PictureReport); m.phase == measuring {
+		report.PictureShownAtMs = m.clock.ConvertToMs(m.evidenceAt)
+	}
+	wait := m.ended
 	switch {
 	case m.phase == finished:
-		return &wire.PictureReport{SentAtMs: m.ConvertToUnixMs(now)}
-	case report.AwaitsFirstPicture && !m.earlier.hadPicture, !m.HasOpenFreeze():
-		return report
-	case report.AwaitsFirstPicture:
-		startedAt = m.earlier.findFreezeStart(m.clock.originMs)
-	case m.ended != nil:
-		startedAt, report.Cause, report.Source = toDuration(m.ended.StartedAtMs), m.ended.Cause, m.ended.Source
-	default:
-		report.Cause, report.Source = m.causes.longest, m.sources.longest
+		report.Picture.SentAtMs = m.clock.ConvertToMs(m.finishedAt)
+		return
+	case !m.HasOpenFreeze():
+		return
+	case wait == nil:
+		wait = m.describeWait(now)
 	}
-	report.FrozenMs, report.SentAtMs = convertToMilliseconds(now-startedAt), m.ConvertToUnixMs(now)
-	return report
+	if report.Picture.AwaitsFirstPicture = wait.IsFirstWait(); !wait.IsFirstWait() || m.followsPictures {
+		report.Picture.FrozenMs, report.Picture.SentAtMs = wire.ClampDurationMs(wait.EndMs-wait.StartMs), m.clock.ConvertToMs(toDuration(wait.EndMs))
+		report.Picture.Cause, report.Picture.Source = wait.Cause, wait.Source
+	}
 }
 
-// HasOpenFreeze reports whether BuildReport describes a freeze.
+// HasOpenFreeze implements Observer.
 func (m *Meter) HasOpenFreeze() bool {
 	return m.isFrozen() || m.phase == awaitingFirst || m.ended != nil
-}
-
-func toDuration(milliseconds int64) time.Duration {
-	return time.Duration(milliseconds) * time.Millisecond
 }

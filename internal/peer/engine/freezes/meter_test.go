@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/engine/clusterclock"
 	"github.com/galewright/galewright/internal/peer/engine/freezes"
 	"github.com/galewright/galewright/internal/peer/engine/health"
 	"github.com/galewright/galewright/internal/peer/engine/recovery"
@@ -25,7 +26,7 @@ var (
 
 // meterFixture drives a Meter from a real health.Monitor, in steps of 100 ms.
 type meterFixture struct {
-	freezes.Meter
+	*freezes.Meter
 	monitor  health.Monitor
 	now      time.Duration
 	hasVideo bool
@@ -48,11 +49,29 @@ func newMeterFixture() *meterFixture {
 func (f *meterFixture) startInstance(wallErrorMs int64) {
 	f.state.Established = f.generation > 0
 	f.generation++
-	f.Meter, f.monitor = freezes.NewMeter(f.now, clusterOriginMs+wallErrorMs, f.generation-1, f.state), health.Monitor{}
-	f.HandlePong(f.now, &wire.ServerMessage{Pong: uint64(f.now), PongTimeMs: clusterOriginMs + f.now.Milliseconds()})
+	clock := clusterclock.New(f.now, clusterOriginMs+wallErrorMs, f.state, func() time.Duration { return 0 })
+	f.Meter, f.monitor = freezes.NewMeter(f.now, clock, f.generation-1, f.state), health.Monitor{}
+	f.HandleMessage(f.now, newPong(f.now), nil)
 }
 
-func (f *meterFixture) listFreezes() []*wire.Freeze { return f.BuildRequest(f.now, nil).GetFreezes() }
+func newPong(now time.Duration) *wire.ServerMessage {
+	return &wire.ServerMessage{Pong: uint64(now), PongTimeMs: clusterOriginMs + now.Milliseconds(), PongClockOffsetMs: new(int64(0))}
+}
+
+func (f *meterFixture) describeCall() freezes.Call {
+	return freezes.Call{Now: f.now, AnsweredAt: f.now, NodeHeardAt: f.now, Generation: f.generation, ViewerGeneration: f.generation}
+}
+
+func (f *meterFixture) buildRequest(outstanding *wire.RecordFreezes) *wire.RecordFreezes {
+	return f.BuildRequest(f.describeCall(), outstanding)
+}
+
+func (f *meterFixture) answerRequest(request *wire.RecordFreezes, result wire.Result) {
+	f.HandleMessage(f.now, &wire.ServerMessage{Reply: &wire.Reply{Result: result}}, request)
+}
+
+// listFreezes returns the finished waits of the next request, in the form that a registry before format 5 takes.
+func (f *meterFixture) listFreezes() []*wire.Freeze { return f.buildRequest(nil).GetFreezes() }
 
 func (f *meterFixture) advanceTime(duration time.Duration, hasEvidence bool) {
 	for end := f.now + duration; f.now < end; {
@@ -73,7 +92,7 @@ func (f *meterFixture) advanceTime(duration time.Duration, hasEvidence bool) {
 			observed.Stall = f.videoFault
 		}
 		f.Observe(observed, f.route, freezes.HearsNode)
-		if f.UpdateState(f.state, freezes.Progress{Now: f.now, AnsweredAt: f.now, Generation: f.generation}) {
+		if f.UpdateState(f.describeCall(), f.state) {
 			f.writeCount++
 		}
 	}
@@ -144,8 +163,8 @@ func TestLeavingReportsOpenFreezeOnce(t *testing.T) {
 	f := newMeterFixture()
 	f.advanceTime(time.Second, true)
 	f.advanceTime(7*time.Second, false)
-	f.Finish(f.now)
-	f.Finish(f.now + time.Minute)
+	f.Advance(freezes.Call{Now: f.now, IsLeaving: true})
+	f.Advance(freezes.Call{Now: f.now + time.Minute, HasEnded: true})
 	require.Equal(t, []uint32{7000}, f.listDurationsMs())
 	require.True(t, f.listFreezes()[0].Unfinished)
 }
@@ -169,12 +188,12 @@ func TestQueueLosesNoFrozenTime(t *testing.T) {
 			f.addGap(time.Second)
 		}
 		var reported []*wire.Freeze
-		for request := f.BuildRequest(f.now, nil); request != nil; request = f.BuildRequest(f.now, nil) {
+		for request := f.buildRequest(nil); request != nil; request = f.buildRequest(nil) {
 			require.LessOrEqual(t, len(request.Freezes), wire.MaxFreezeCount)
-			require.Nil(t, f.BuildRequest(f.now, request))
-			f.HandleReply(request, wire.Result_STALE)
-			require.Equal(t, request, f.BuildRequest(f.now, nil))
-			f.HandleReply(request, wire.Result_APPLIED)
+			require.Nil(t, f.buildRequest(request))
+			f.answerRequest(request, wire.Result_STALE)
+			require.Equal(t, request, f.buildRequest(nil))
+			f.answerRequest(request, wire.Result_APPLIED)
 			reported = append(reported, request.Freezes...)
 		}
 		totalMs := 0
@@ -184,16 +203,6 @@ func TestQueueLosesNoFrozenTime(t *testing.T) {
 		}
 		require.Equal(t, freezeCount*1000, totalMs)
 		require.Equal(t, isExact, len(reported) == freezeCount)
-	}
-}
-
-func TestSlowPongDoesNotMoveTheClusterClock(t *testing.T) {
-	f := newMeterFixture()
-	f.advanceTime(time.Second, true)
-	f.addGap(5 * time.Second)
-	for _, answeredAt := range []time.Duration{start, f.now} {
-		f.HandlePong(f.now, &wire.ServerMessage{Pong: uint64(start), PongTimeMs: clusterOriginMs + answeredAt.Milliseconds()})
-		require.EqualValues(t, clusterOriginMs, f.BuildRequest(f.now, nil).ClockOriginMs)
 	}
 }
 

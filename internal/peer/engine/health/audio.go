@@ -30,6 +30,11 @@ func (m *AudioMonitor) HasSource() bool { return m.dueSince != 0 }
 // ResetTimeout records that no packet is expected at now.
 func (m *AudioMonitor) ResetTimeout(now time.Duration) {
 	m.mutedAt = now
+	m.Postpone(now)
+}
+
+// Postpone is ResetTimeout for a source that is not muted.
+func (m *AudioMonitor) Postpone(now time.Duration) {
 	if m.HasSource() {
 		m.dueSince = now
 	}

@@ -16,6 +16,8 @@ const (
 	// acknowledgementTimeout is the gap in file progress or heartbeats that is a
 	// stall: as long as the promise to start recovery within 2 s allows.
 	acknowledgementTimeout = 1800 * time.Millisecond
+	// idleTolerance is added for the heartbeats of an idle leg. It outlasts a link's flap, which needs no attempt there.
+	idleTolerance = 12 * time.Second
 	// videoStartTimeout is the time for the first frame after a user resumes video.
 	videoStartTimeout = 1400 * time.Millisecond
 )
@@ -53,6 +55,8 @@ type Monitor struct {
 	fileExpectedAt time.Duration
 	// videoStartsBy is when resumed video must be sustained; 0 once it has been.
 	videoStartsBy time.Duration
+	// freshUntil is the deadline of the newest fresh frame, and heartbeatTolerance is idleTolerance or 0.
+	freshUntil, heartbeatTolerance time.Duration
 }
 
 // Verdict is the health of a session at one instant.
@@ -73,6 +77,16 @@ type Verdict struct {
 
 // SetRoundTrip states the round trip between the peers, without queueing.
 func (m *Monitor) SetRoundTrip(roundTrip time.Duration) { m.roundTrip = roundTrip }
+
+// SetIdle states whether another leg carries the call.
+func (m *Monitor) SetIdle(isIdle bool) {
+	if m.heartbeatTolerance = 0; isIdle {
+		m.heartbeatTolerance = idleTolerance
+	}
+}
+
+// GetFreshUntil returns when the newest fresh frame stops proving health, or 0.
+func (m *Monitor) GetFreshUntil() time.Duration { return m.freshUntil }
 
 // getAcknowledgementTimeout applies until a file moves. It grows beyond one satellite hop, because a new transfer or epoch
 // needs two round trips for its first acknowledgement. Frames or heartbeats still show a dead link in time.
@@ -105,6 +119,7 @@ type FrameEvidence struct {
 // RecordFreshFrame records a fresh frame.
 func (m *Monitor) RecordFreshFrame(frame FrameEvidence) {
 	m.video.record(frame.At, frame.Timeout)
+	m.freshUntil = frame.At + frame.Timeout
 	m.video.path, m.heartbeat.expected = frame.Path, m.heartbeat.expected && !m.video.expected
 	if m.videoSustained = frame.Sustained; frame.Sustained {
 		m.videoStartsBy = 0
@@ -154,7 +169,9 @@ func (m *Monitor) awaitsFile() bool { return m.file.expected && m.file.path == 0
 func (m *Monitor) GetVerdict(now time.Duration) Verdict {
 	verdict := Verdict{EvidenceAt: now, Deadline: clock.Never, AwaitsFile: m.awaitsFile()}
 	verdict.include(now, m.file, wire.Reason_FILE_STALLED)
-	verdict.include(now, m.heartbeat, wire.Reason_HEARTBEAT_STALLED)
+	heartbeat := m.heartbeat
+	heartbeat.stallsAt += m.heartbeatTolerance
+	verdict.include(now, heartbeat, wire.Reason_HEARTBEAT_STALLED)
 	verdict.include(now, m.video, wire.Reason_VIDEO_STALLED)
 	verdict.Sustained = verdict.Stall == wire.Reason_NO_REASON && (m.videoSustained || !m.video.expected)
 	verdict.BelowMinFrameRate = m.video.expected && !m.videoSustained && now >= m.videoStartsBy

@@ -3,7 +3,9 @@ package intent
 import (
 	"math"
 	"slices"
+	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/control"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -12,7 +14,7 @@ import (
 
 const (
 	// partOverhead bounds the encoded size of a wire.IntentPart without its transfers.
-	partOverhead   = 56
+	partOverhead   = 72
 	transferIDSize = 8
 	// maxTransferCount bounds a list that is assembled from parts: the unfinished transfers of both directions.
 	maxTransferCount = 2 * wire.MaxUnfinishedTransferCount
@@ -42,15 +44,13 @@ func (t *Tracker) AwaitsReceipt() bool {
 	return hasChosen && getNextTransfer(t.receipts.received, t.local.Sequence) != 0
 }
 
-// FillHeartbeat adds the due receipt and announcement to heartbeat, as far as they fit in freeSize bytes.
-// features are those of the other peer.
-func (t *Tracker) FillHeartbeat(heartbeat *wire.Heartbeat, freeSize int, features wire.Features) {
-	// The heartbeat's own length prefix may grow by one byte.
-	maxSize := heartbeat.SizeVT() + freeSize - 1
+// FillHeartbeat adds the due parts to heartbeat in the order of their priority, as far as they fit in budget.
+// The intent is the last, because it can be split. features are those of the other peer.
+func (t *Tracker) FillHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, budget control.Budget, features wire.Features) {
+	heartbeat.UncommittedChoices = control.Allocate(&budget, t.buildOrphanedStops(now))
+	heartbeat.DeviceChoices = control.Allocate(&budget, t.buildForwardedStops(now))
 	if t.receipts.isDue {
-		if heartbeat.IntentReceipt = t.receipts.progress; heartbeat.SizeVT() > maxSize {
-			heartbeat.IntentReceipt = nil
-		}
+		heartbeat.IntentReceipt = control.Allocate(&budget, t.receipts.progress)
 	}
 	// Without receipts the repetition never ends, which only an intent without transfers is small enough for.
 	isRepeatable := features.Has(wire.FeatureIntentReceipts) || len(t.local.PausedTransfers)+len(t.local.CancelledTransfers) == 0
@@ -58,11 +58,8 @@ func (t *Tracker) FillHeartbeat(heartbeat *wire.Heartbeat, freeSize int, feature
 	if !isAwaited && t.GetUncommitted() == nil {
 		return
 	}
-	transferCount := (maxSize - heartbeat.SizeVT() - partOverhead) / transferIDSize
-	if heartbeat.Intent = t.local; heartbeat.SizeVT() <= maxSize {
-		return
-	}
-	if heartbeat.Intent = nil; isAwaited && transferCount > 1 {
+	heartbeat.Intent = control.Allocate(&budget, t.local)
+	if transferCount := (int(budget) - partOverhead) / transferIDSize; heartbeat.Intent == nil && isAwaited && transferCount > 1 {
 		heartbeat.IntentPart = buildPart(t.local, getNextTransfer(t.receipts.received, t.local.Sequence), transferCount)
 	}
 }
@@ -89,6 +86,8 @@ func selectTransfers(ids []uint64, part *wire.IntentPart, isInside bool) []uint6
 // HandleHeartbeat takes the receipt and the announcement of the other peer's newest heartbeat. It reports whether
 // GetRemote has changed, and whether the other peer waits for a new receipt or part.
 func (t *Tracker) HandleHeartbeat(heartbeat *wire.Heartbeat) (hasChanged, needsAnswer bool) {
+	// The other peer has adopted this instance's epoch, and so rejects every earlier device.
+	t.succession.followsOtherDevice = false
 	if receipt := heartbeat.IntentReceipt; receipt != nil {
 		needsAnswer = receipt.NextTransfer != 0 && !receipt.EqualVT(t.receipts.received)
 		t.receipts.received = receipt

@@ -1,5 +1,5 @@
-// Package intent keeps the users' explicit choices. Only Apply changes the local
-// user's choices, so recovery can read them but never override them.
+// Package intent keeps the users' explicit choices. Only Apply lets media flow again,
+// so recovery can read the choices but never override them.
 package intent
 
 import (
@@ -8,15 +8,35 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// Config is fixed for the life of a Tracker.
+type Config struct {
+	Role          wire.Role
+	Instance      *wire.Instance
+	VideoDisabled bool
+	// Unattended replaces the mute and pause of an instance that cannot prove the latest choices. It may be nil.
+	Unattended *MediaChoices
+	// MayLackChoices is true if the store may have lost a write of the state.
+	MayLackChoices bool
+}
+
+// Settings are both users' choices. Remote is nil until the other user has made one.
+type Settings struct {
+	Local, Remote *wire.Intent
+	// OtherDeviceMaySend is true while a local mute, pause or leave may not have stopped another device of the user.
+	OtherDeviceMaySend bool
+}
+
 // Tracker merges the registry's intent with local actions that are not yet
 // committed. Keeping actions instead of a whole intent means that a new
 // instance's mute cannot undo a pause chosen on another machine.
 type Tracker struct {
+	config    Config
 	committed *wire.Intent
 	pending   []*wire.Action
 	// generation is 0 until the registry's record of this instance has been merged.
 	generation, sequence uint64
-	videoDisabled        bool
+	succession           succession
+	devices              deviceState
 	// ended lists finished transfers to leave out of the next intent.
 	ended []uint64
 
@@ -27,21 +47,30 @@ type Tracker struct {
 	remoteStoreID     string
 	needsAnnouncement bool
 	receipts          receiptState
-	// taken holds local and remote as of the last TakeChange.
-	taken [2]*wire.Intent
+	orphaned          orphanedStops
+	// taken is the result of the last TakeSettings.
+	taken Settings
 }
 
 // NewTracker restores a tracker from a persisted state.
-func NewTracker(state *wire.PeerState, videoDisabled bool) *Tracker {
-	tracker := &Tracker{committed: state.CommittedIntent, pending: state.PendingActions, videoDisabled: videoDisabled}
+func NewTracker(state *wire.PeerState, config Config) *Tracker {
+	tracker := &Tracker{
+		config: config, committed: state.CommittedIntent, pending: state.PendingActions, succession: newSuccession(state),
+	}
 	tracker.remote, tracker.remoteStoreID = state.AnnouncedPeer.GetIntent(), state.AnnouncedPeer.GetInstance().GetStoreId()
 	tracker.rebuild()
+	tracker.applyStartChoices()
 	return tracker
 }
 
 // CopyTo puts what must be persisted into state.
 func (t *Tracker) CopyTo(state *wire.PeerState) {
 	state.CommittedIntent, state.PendingActions = t.committed, t.pending
+	version := t.local
+	if t.generation == 0 {
+		version = t.succession.storedVersion
+	}
+	state.ChoicesGeneration, state.ChoicesSequence = version.Generation, version.Sequence
 	if state.AnnouncedPeer = nil; t.remote.IsNewerThan(t.remoteCommitted) {
 		state.AnnouncedPeer = &wire.Peer{Instance: &wire.Instance{StoreId: t.remoteStoreID}, Intent: t.remote}
 	}
@@ -53,43 +82,29 @@ func (t *Tracker) GetLocal() *wire.Intent { return t.local }
 // GetRemote returns the other user's newest known choices, or nil.
 func (t *Tracker) GetRemote() *wire.Intent { return t.remote }
 
-// TakeChange reports whether GetLocal or GetRemote has changed since the last call.
-func (t *Tracker) TakeChange() bool {
+// TakeSettings returns the settings, and whether they have changed since the last call.
+func (t *Tracker) TakeSettings() (settings Settings, hasChanged bool) {
 	previous := t.taken
-	t.taken = [...]*wire.Intent{t.local, t.remote}
-	return t.taken != previous
+	t.taken = Settings{t.local, t.remote, t.mayOtherDeviceSend()}
+	return t.taken, t.taken != previous
 }
 
 // GetUncommitted returns the local intent if the registry still lacks it, or nil.
 func (t *Tracker) GetUncommitted() *wire.Intent {
-	if t.generation == 0 || len(t.pending) == 0 && t.committed.GetVideoDisabled() == t.videoDisabled {
+	if t.generation == 0 || len(t.pending) == 0 && t.committed.GetVideoDisabled() == t.config.VideoDisabled {
 		return nil
 	}
 	return t.local
 }
 
-// GetPending returns the actions that the registry lacks. The caller must not change them.
-func (t *Tracker) GetPending() []*wire.Action { return t.pending }
-
-// GetCopiedTimeMs returns the time of the committed intent or of the newest choice that a pending action copies from
-// another device, whichever is later. It is 0 without such an action. hasOwnAction is true if any other is pending.
-func (t *Tracker) GetCopiedTimeMs() (timeMs int64, hasOwnAction bool) {
-	for _, action := range t.pending {
-		if action.OriginalAtMs == 0 {
-			hasOwnAction = true
-		} else {
-			timeMs = max(timeMs, action.OriginalAtMs, t.committed.GetSubmittedAtMs())
-		}
-	}
-	return timeMs, hasOwnAction
+// IsVideoPaused reports whether either user has paused video, or has left and only finishes uploads.
+func (t *Tracker) IsVideoPaused() bool {
+	return t.local.VideoPaused || t.remote.GetVideoPaused() || t.local.FinishesUploads || t.remote.GetFinishesUploads()
 }
-
-// IsVideoPaused reports whether either user has paused video.
-func (t *Tracker) IsVideoPaused() bool { return t.local.VideoPaused || t.remote.GetVideoPaused() }
 
 // IsVideoEnabled reports whether frames should flow.
 func (t *Tracker) IsVideoEnabled() bool {
-	return !t.IsVideoPaused() && !t.videoDisabled && !t.remote.GetVideoDisabled()
+	return !t.IsVideoPaused() && !t.config.VideoDisabled && !t.remote.GetVideoDisabled()
 }
 
 // Apply records a user action. Leaving and cancelling cannot be reversed.
@@ -97,57 +112,29 @@ func (t *Tracker) Apply(action *wire.Action) {
 	if !action.Value && (action.Setting == wire.Setting_LEAVE || action.Setting == wire.Setting_CANCEL_TRANSFER) {
 		return
 	}
-	action.Generation = max(t.generation, t.committed.GetGeneration())
-	for _, earlier := range t.pending {
-		action.Generation = max(action.Generation, earlier.Generation)
-	}
 	t.pending = append(slices.DeleteFunc(t.pending, func(earlier *wire.Action) bool {
 		return earlier.Setting == action.Setting && earlier.Transfer == action.Transfer
 	}), action)
 	t.rebuild()
 }
 
-// DiscardOverridden precedes the first HandleLocalPeer. It drops each pending unmute and resume that is not known to be
-// later than committed, the registry's intent, which was submitted at submittedAtMs on the clock of Action.ChosenAtMs.
-// Actions that stop something stay: the other device never showed them, so its user has not chosen against them.
-func (t *Tracker) DiscardOverridden(committed *wire.Intent, submittedAtMs, nowMs int64) {
-	t.pending = slices.DeleteFunc(t.pending, func(action *wire.Action) bool {
-		isOtherDevice := committed.GetGeneration() > max(action.Generation, t.committed.GetGeneration())
-		// A time after nowMs shows that the device's clock has stepped back.
-		isLater := action.ChosenAtMs != 0 && submittedAtMs <= action.ChosenAtMs && action.ChosenAtMs <= nowMs
-		return !action.Value && isOtherDevice && !isLater
-	})
-}
-
-// DiscardCopies precedes the first HandleLocalPeer. It drops each pending copy of a
-// choice that the device with storeHash made before the cluster's time beforeMs.
-func (t *Tracker) DiscardCopies(storeHash uint64, beforeMs int64) {
-	t.pending = slices.DeleteFunc(t.pending, func(action *wire.Action) bool {
-		return storeHash != 0 && action.OriginalStoreHash == storeHash && action.OriginalAtMs < beforeMs
-	})
-}
-
 // HandleLocalPeer merges the registry's record of this instance.
 func (t *Tracker) HandleLocalPeer(peer *wire.Peer) {
 	if t.generation == 0 {
-		t.generation, t.committed = peer.Generation, peer.Intent
-		for _, action := range t.pending {
-			action.Generation, action.ChosenAtMs = t.generation, 0
-		}
-		t.rebuild()
+		t.mergeRegistration(peer)
 	} else if !t.local.IsNewerThan(peer.Intent) {
 		t.committed, t.pending = peer.Intent, nil
 		t.ended = slices.DeleteFunc(t.ended, func(id uint64) bool { return !t.mentionsTransfer(id) })
 	}
 }
 
-// HandleRemotePeer merges the registry's record of the other peer. A new instance on another store voids whatever
-// its predecessor announced but did not commit. One on the same store repeats that, so it holds until the first heartbeat.
+// HandleRemotePeer merges the registry's record of the other peer. A new instance on another store voids what its predecessor
+// announced but did not commit, except a stop. One on the same store repeats that, so it holds until the first heartbeat.
 func (t *Tracker) HandleRemotePeer(peer *wire.Peer) {
 	if peer.Generation > t.remoteGeneration {
 		storeID := peer.Instance.GetStoreId()
 		if storeID == "" || storeID != t.remoteStoreID || t.remote.GetGeneration() > peer.Generation {
-			t.remote = nil
+			t.remote = t.inheritStops(peer)
 		}
 		t.remoteGeneration, t.remoteStoreID, t.remoteCommitted = peer.Generation, storeID, nil
 	}
@@ -161,12 +148,6 @@ func (t *Tracker) HandleRemotePeer(peer *wire.Peer) {
 	}
 }
 
-// MayLoseAnnouncement reports whether GetRemote is not known to be committed when the registry's record of
-// a new instance has committed. An intent of that instance hides what its predecessor has committed.
-func (t *Tracker) MayLoseAnnouncement(committed *wire.Intent) bool {
-	return t.remote.IsNewerThan(t.remoteCommitted) && (t.remote.IsNewerThan(committed) || committed.Generation > t.remote.Generation)
-}
-
 // HandleAnnouncement takes the intent of the other peer's newest heartbeat, which may be nil, and
 // reports whether GetRemote has changed. It replaces any earlier announcement, so that a wrong one does not last.
 // The registry will never commit that of a replaced instance, so it is ignored.
@@ -174,7 +155,7 @@ func (t *Tracker) HandleAnnouncement(announced *wire.Intent) bool {
 	previous := t.remote
 	if announced.GetGeneration() == t.remoteGeneration && announced.IsNewerThan(t.remoteCommitted) {
 		t.setRemote(announced)
-	} else if t.needsAnnouncement {
+	} else if t.needsAnnouncement && !t.AwaitsSuccessor() {
 		t.setRemote(t.remoteCommitted)
 	}
 	t.needsAnnouncement = false
@@ -222,23 +203,26 @@ func (t *Tracker) mentionsTransfer(id uint64) bool {
 }
 
 func (t *Tracker) rebuild() {
-	local := &wire.Intent{}
-	if t.committed != nil {
-		local = t.committed.CloneVT()
-		local.SubmittedAtMs, local.StoreHash = 0, 0
-	}
 	t.sequence++
-	local.Generation, local.Sequence, local.VideoDisabled = t.generation, t.sequence, t.videoDisabled
+	local := &wire.Intent{
+		Generation: t.generation, Sequence: t.sequence, VideoDisabled: t.config.VideoDisabled, Left: t.committed.GetLeft(),
+		FinishesUploads:    t.committed.GetFinishesUploads(),
+		PausedTransfers:    slices.Clone(t.committed.GetPausedTransfers()),
+		CancelledTransfers: slices.Clone(t.committed.GetCancelledTransfers()),
+	}
+	for _, setting := range mediaSettings {
+		setChoice(local, setting, GetChoice(t.committed, setting))
+	}
 	// Each transfer has at most one pending action of a setting, so only the committed lists need to be searched.
 	var paused, cancelled []uint64
 	for _, action := range t.pending {
 		switch action.Setting {
-		case wire.Setting_PAUSE_VIDEO:
-			local.VideoPaused = action.Value
-		case wire.Setting_MUTE:
-			local.Muted = action.Value
+		case wire.Setting_MUTE, wire.Setting_PAUSE_VIDEO:
+			setChoice(local, action.Setting, Choice{action.Value, action.Origin})
 		case wire.Setting_LEAVE:
 			local.Left = true
+		case wire.Setting_FINISH_UPLOADS:
+			local.FinishesUploads = true
 		case wire.Setting_PAUSE_TRANSFER:
 			local.PausedTransfers = setMembership(local.PausedTransfers, action.Transfer, false)
 			if action.Value {

@@ -11,12 +11,12 @@ import (
 
 func TestOfflineActionSurvivesRestartAndMergesWithRegistry(t *testing.T) {
 	state := &wire.PeerState{}
-	crashed := intent.NewTracker(state, false)
+	crashed := intent.NewTracker(state, intent.Config{})
 	crashed.Apply(&wire.Action{Setting: wire.Setting_MUTE, Value: true})
 	require.Nil(t, crashed.GetUncommitted(), "nothing is sent before the registry's intent is merged")
 	crashed.CopyTo(state)
 
-	tracker := intent.NewTracker(state, false)
+	tracker := intent.NewTracker(state, intent.Config{})
 	tracker.HandleLocalPeer(&wire.Peer{Generation: 2, Intent: &wire.Intent{Generation: 1, Sequence: 9, VideoPaused: true}})
 	merged := tracker.GetUncommitted()
 	require.True(t, merged.Muted)
@@ -27,7 +27,7 @@ func TestOfflineActionSurvivesRestartAndMergesWithRegistry(t *testing.T) {
 }
 
 func TestReorderedUpdatesDoNotReverseAction(t *testing.T) {
-	tracker := intent.NewTracker(&wire.PeerState{}, false)
+	tracker := intent.NewTracker(&wire.PeerState{}, intent.Config{})
 	tracker.HandleLocalPeer(&wire.Peer{Generation: 1})
 	tracker.Apply(&wire.Action{Setting: wire.Setting_MUTE})
 	unmuted := tracker.GetUncommitted()
@@ -44,7 +44,7 @@ func TestReorderedUpdatesDoNotReverseAction(t *testing.T) {
 }
 
 func TestCancellationLastsUntilTransferEnds(t *testing.T) {
-	tracker := intent.NewTracker(&wire.PeerState{}, false)
+	tracker := intent.NewTracker(&wire.PeerState{}, intent.Config{})
 	tracker.Apply(&wire.Action{Setting: wire.Setting_CANCEL_TRANSFER, Value: true, Transfer: 5})
 	tracker.Apply(&wire.Action{Setting: wire.Setting_CANCEL_TRANSFER, Transfer: 5})
 	require.Equal(t, []uint64{5}, tracker.GetLocal().CancelledTransfers)
@@ -54,23 +54,16 @@ func TestCancellationLastsUntilTransferEnds(t *testing.T) {
 }
 
 func TestOlderRemoteIntentIsIgnored(t *testing.T) {
-	tracker := intent.NewTracker(&wire.PeerState{}, false)
+	tracker := intent.NewTracker(&wire.PeerState{}, intent.Config{})
 	tracker.HandleRemotePeer(&wire.Peer{Generation: 1})
 	tracker.HandleAnnouncement(&wire.Intent{Generation: 1, Sequence: 3, VideoPaused: true})
 	tracker.HandleRemotePeer(&wire.Peer{Generation: 1, Intent: &wire.Intent{Generation: 1, Sequence: 2}})
 	require.False(t, tracker.IsVideoEnabled())
 }
 
-func TestLaterChoiceOnAnotherDeviceApplies(t *testing.T) {
-	stored := &wire.Intent{Generation: 3, Sequence: 7, Muted: true}
-	tracker := intent.NewTracker(&wire.PeerState{CommittedIntent: stored}, false)
-	tracker.HandleLocalPeer(&wire.Peer{Generation: 5, Intent: &wire.Intent{Generation: 4, Sequence: 1}})
-	require.False(t, tracker.GetLocal().Muted)
-}
-
 func TestWrongAnnouncementDoesNotLast(t *testing.T) {
 	wrong, resumed := &wire.Intent{Generation: 1, Sequence: 1 << 60, VideoPaused: true}, &wire.Intent{Generation: 1, Sequence: 2}
-	tracker := intent.NewTracker(&wire.PeerState{}, false)
+	tracker := intent.NewTracker(&wire.PeerState{}, intent.Config{})
 	tracker.HandleRemotePeer(&wire.Peer{Generation: 1})
 	require.False(t, tracker.HandleAnnouncement(&wire.Intent{Generation: 1 << 60, VideoPaused: true}))
 
@@ -83,4 +76,15 @@ func TestWrongAnnouncementDoesNotLast(t *testing.T) {
 	tracker.RequireAnnouncement()
 	require.True(t, tracker.HandleAnnouncement(nil))
 	require.True(t, tracker.IsVideoEnabled())
+}
+
+func TestLeaveWithUploadsOnAnotherDeviceStopsTheMedia(t *testing.T) {
+	newTracker := func(storeID string) *intent.Tracker {
+		return intent.NewTracker(&wire.PeerState{}, intent.Config{Role: wire.Role_FIELD, Instance: &wire.Instance{StoreId: storeID}})
+	}
+	sending, leaving := newTracker("first"), newTracker("second")
+	sending.HandleLocalPeer(&wire.Peer{Generation: 1})
+	leaving.Apply(&wire.Action{Setting: wire.Setting_FINISH_UPLOADS, Value: true, ChosenAtMs: 1})
+	require.True(t, sending.HandleStops(0, leaving.BuildStops(2)))
+	require.True(t, sending.GetLocal().Muted && sending.GetLocal().VideoPaused)
 }

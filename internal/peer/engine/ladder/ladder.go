@@ -43,7 +43,7 @@ func New() *Ladder { return &Ladder{position: wire.Step_WAIT} }
 // ChooseStep implements Policy. Only the expert climbs, because it sees the evidence first.
 func (l *Ladder) ChooseStep(input *Input) Decision {
 	l.trackPosition(input)
-	if input.Role != wire.Role_EXPERT || !canStepHelp(input) {
+	if !input.Role.ControlsRecovery() || !canStepHelp(input) {
 		l.timedSince = input.Now
 		return Decision{}
 	}
@@ -52,6 +52,10 @@ func (l *Ladder) ChooseStep(input *Input) Decision {
 	// A new path needs both peers on signaling.
 	if !isOverdue || hasConnectingPath(input) || !probe.IsRecent(input.Now, input.Signaling.LastAt) {
 		return Decision{}
+	}
+	// The engine postpones the wait while it could fence off frames, but any other step would too.
+	if input.Grant.Outcome == wire.Outcome_RECOVERED {
+		return Decision{Step: wire.Step_WAIT}
 	}
 	if input.Stall == wire.Reason_DECODER_STALLED {
 		return Decision{Step: wire.Step_REJOIN, Evidence: wire.Evidence_FRAMES_NOT_DECODED}
@@ -64,10 +68,14 @@ func (l *Ladder) ChooseStep(input *Input) Decision {
 }
 
 func (l *Ladder) trackPosition(input *Input) {
-	if input.Now-l.helpfulAt > resetTimeout {
-		l.position, l.timedSince = wire.Step_WAIT, input.Now
-	}
 	grant := input.Grant
+	// A step keeps its position while its attempt is open, so that gaps in signaling cannot repeat it forever.
+	isStepOpen := grant.GetOutcome() == wire.Outcome_OPEN && grant.GetStep() == l.position && IsRecoverable(input.Stall)
+	if input.Now-l.helpfulAt > resetTimeout {
+		if l.timedSince = input.Now; !isStepOpen {
+			l.position = wire.Step_WAIT
+		}
+	}
 	l.activeKind = cmp.Or(grant.FindPath(wire.PathID(grant.ActivePath)).GetKind(), l.activeKind)
 	if grant.GetEpoch() != l.epoch {
 		l.epoch = grant.GetEpoch()
@@ -101,17 +109,18 @@ func IsCongested(silence, queueDelay time.Duration) bool {
 	return silence < resetTimeout && queueDelay >= congestedDelay
 }
 
-// canStepHelp is false for an unrecoverable stall, a full queue and an unreachable peer.
+// canStepHelp is false for an unrecoverable stall, a full queue, an unreachable peer and paths that deliver the stalled video.
 func canStepHelp(input *Input) bool {
 	isCongested := IsCongested(input.Now-input.ReceivedAt, input.QueueDelay)
 	isReachable := probe.IsRecent(input.Now, max(input.ReceivedAt, input.Signaling.LastAt))
-	return IsRecoverable(input.Stall) && !isCongested && isReachable
+	isDelivered := input.HasPictures && input.Stall == wire.Reason_VIDEO_STALLED
+	return IsRecoverable(input.Stall) && !isCongested && isReachable && !isDelivered
 }
 
 // hasConnectingPath reports whether a path, perhaps added outside the ladder, has not had the time to connect.
 func hasConnectingPath(input *Input) bool {
 	return input.FindPath(func(path *paths.Path) bool {
-		return input.Now-path.OpenedAt < getStepTimeout(GetStep(path.Kind), input.RoundTrip)
+		return input.Now-path.OpenedAt < getStepTimeout(GetStep(path.Kind), input.RoundTrip)+input.NodeAllowance
 	}) != nil
 }
 

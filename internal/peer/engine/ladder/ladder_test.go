@@ -93,3 +93,39 @@ func TestNoStepIsTakenThatCannotHelp(t *testing.T) {
 		require.Empty(t, listSteps(adjust), name)
 	}
 }
+
+func TestNoStepIsTakenForTheVideoWhilePicturesArrive(t *testing.T) {
+	require.Empty(t, listSteps(func(input *ladder.Input) { input.HasPictures = true }))
+	require.NotEmpty(t, listSteps(func(input *ladder.Input) { input.HasPictures, input.Stall = true, wire.Reason_FILE_STALLED }))
+}
+
+func TestOverdueStallWithoutAnAttemptStartsWithTheWait(t *testing.T) {
+	steps := listSteps(func(input *ladder.Input) {
+		if input.Grant.Outcome = wire.Outcome_OPEN; input.Grant.Epoch == 1 {
+			input.Grant.Outcome = wire.Outcome_RECOVERED
+		}
+	})
+	require.Equal(t, []wire.Step{wire.Step_WAIT, wire.Step_PATH_RESTART}, steps[:2])
+}
+
+func TestGapInSignalingRestartsTheLadderOnlyAfterTheAttemptHasEnded(t *testing.T) {
+	for outcome, expected := range map[wire.Outcome]wire.Step{
+		wire.Outcome_OPEN: wire.Step_RELAY_FALLBACK, wire.Outcome_TIMED_OUT: wire.Step_PATH_RESTART,
+	} {
+		steps := listSteps(func(input *ladder.Input) {
+			if input.Grant.Outcome = outcome; input.Now > start+4*time.Second && input.Now < start+9*time.Second {
+				input.Signaling.LastAt = 0
+			}
+		})
+		require.Equal(t, []wire.Step{wire.Step_PATH_RESTART, expected}, steps[:2], outcome)
+	}
+}
+
+func TestNewPathGetsTheAllowanceOfASaturatedNode(t *testing.T) {
+	for allowance, expectedCount := range map[time.Duration]int{0: 3, 8 * time.Second: 1} {
+		steps := listSteps(func(input *ladder.Input) {
+			input.Paths, input.NodeAllowance = []paths.Path{{Path: &wire.Path{Kind: wire.PathKind_RELAY}, OpenedAt: start}}, allowance
+		})
+		require.Len(t, steps, expectedCount)
+	}
+}

@@ -17,7 +17,7 @@ type Policy interface {
 	ChooseStep(input *Input) Decision
 }
 
-// Decision asks for an attempt. The zero value asks for none.
+// Decision asks for an attempt. The zero value asks for none, and a wait is opened only if no attempt is open.
 type Decision struct {
 	Step     wire.Step
 	Evidence wire.Evidence
@@ -36,8 +36,12 @@ type Input struct {
 	RoundTrip, QueueDelay time.Duration
 	// ReceivedAt is when a packet last arrived on any route.
 	ReceivedAt time.Duration
+	// HasPictures is true while whole frames arrive, however late.
+	HasPictures bool
 	// NodeHeardAt is when a signaling node last sent anything.
 	NodeHeardAt time.Duration
+	// NodeAllowance is what a saturated node may add to the exchange of a new path's descriptions.
+	NodeAllowance time.Duration
 	// Signaling is the other peer's activity through the signaling nodes.
 	Signaling probe.Activity
 	// Paths are the open paths, oldest first.

@@ -35,7 +35,7 @@ func (s *latestSender) findVersion(version uint64) int {
 }
 
 func (s *latestSender) setValue(message wire.Message) error {
-	if s.findTopic(message.Topic) < 0 {
+	if s.findTopic(message.GetKey()) < 0 {
 		if s.topicCount == MaxTopicCount {
 			return fmt.Errorf("%w: topic %q exceeds the limit of %d", ErrTooManyTopics, message.Topic, MaxTopicCount)
 		}
@@ -46,10 +46,10 @@ func (s *latestSender) setValue(message wire.Message) error {
 }
 
 func (s *latestSender) replaceValue(message wire.Message) {
-	index := s.findTopic(message.Topic)
+	index := s.findTopic(message.GetKey())
 	if index < 0 {
 		index = len(s.values)
-		s.values = append(s.values, &latestValue{topic: message.Topic, state: stateAcknowledged})
+		s.values = append(s.values, &latestValue{topic: message.GetKey(), state: stateAcknowledged})
 	}
 	s.values[index].encoded = encodeMessage(message)
 	s.assignVersion(s.values[index])

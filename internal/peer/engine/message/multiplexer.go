@@ -44,6 +44,9 @@ func (m *Multiplexer) flushFrames() {
 	m.unsent = nil
 }
 
+// HasFrameBacklog reports whether the other peer has yet to confirm a frame.
+func (m *Multiplexer) HasFrameBacklog() bool { return m.tunnel.reliable.bufferedCount > 0 }
+
 // TakeFrames returns the frames completed since the last call.
 func (m *Multiplexer) TakeFrames() (frames [][]byte) {
 	for _, chunk := range m.tunnel.TakeMessages() {

@@ -10,7 +10,7 @@ import (
 const (
 	// receiveWindow is the largest number of fragments in a full send buffer.
 	receiveWindow  = MaxBufferedSize/maxBodySize + MaxBufferedCount
-	maxEncodedSize = 1 + wire.MaxTopicSize + wire.MaxMessageSize
+	maxEncodedSize = idSize + 2 + wire.MaxTopicSize + wire.MaxSenderSize + wire.MaxMessageSize
 )
 
 // receiver orders and reassembles the records of one sending instance.
@@ -110,10 +110,10 @@ func (r *receiver) expireVersions() {
 }
 
 func (r *receiver) handleValue(version uint64, message wire.Message) error {
-	newest, known := r.versions[message.Topic]
+	newest, known := r.versions[message.GetKey()]
 	if version == newest.number || version < newest.number && !newest.isExpired {
 		if known {
-			r.versions[message.Topic] = valueVersion{number: newest.number}
+			r.versions[message.GetKey()] = valueVersion{number: newest.number}
 		}
 		return nil
 	}
@@ -125,7 +125,7 @@ func (r *receiver) handleValue(version uint64, message wire.Message) error {
 	if r.versions == nil {
 		r.versions = map[string]valueVersion{}
 	}
-	r.versions[message.Topic] = valueVersion{number: version}
+	r.versions[message.GetKey()] = valueVersion{number: version}
 	if message.Topic == backpressureTopic {
 		r.backpressure = len(message.Payload) > 0
 		return nil

@@ -100,16 +100,43 @@ func parseRecord(record []byte) (kind recordKind, number uint64, body []byte, er
 	return 0, 0, nil, fmt.Errorf("%w: invalid message record of %d bytes", wire.ErrMalformed, len(record))
 }
 
-// encodeMessage returns the topic's length in one byte, the topic and the payload.
+// senderFlag, in the length of a topic, tells that a sender follows the topic. Only an SFU sets it.
+const senderFlag = 1 << 7
+
+// idMarker, which is the length of no topic, precedes the ID of a message. Only a device with several legs and its SFUs use it.
+const (
+	idMarker = senderFlag - 1
+	idSize   = 1 + 8
+)
+
+// encodeMessage returns any ID, the topic and any sender, each behind its length in one byte, and the payload.
 func encodeMessage(message wire.Message) []byte {
-	encoded := append(make([]byte, 0, 1+len(message.Topic)+len(message.Payload)), byte(len(message.Topic)))
-	return append(append(encoded, message.Topic...), message.Payload...)
+	encoded := make([]byte, 0, idSize+2+len(message.Topic)+len(message.Sender)+len(message.Payload))
+	if message.ID != 0 {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, idMarker), message.ID)
+	}
+	lengthIndex := len(encoded)
+	if encoded = append(append(encoded, byte(len(message.Topic))), message.Topic...); message.Sender != "" {
+		encoded[lengthIndex] |= senderFlag
+		encoded = append(append(encoded, byte(len(message.Sender))), message.Sender...)
+	}
+	return append(encoded, message.Payload...)
 }
 
-func parseMessage(encoded []byte) (wire.Message, error) {
-	if len(encoded) == 0 || int(encoded[0]) >= len(encoded) {
-		return wire.Message{}, fmt.Errorf("%w: message of %d bytes ends in its topic", wire.ErrMalformed, len(encoded))
+func parseMessage(encoded []byte) (message wire.Message, err error) {
+	if len(encoded) > idSize && encoded[0] == idMarker {
+		message.ID, encoded = binary.BigEndian.Uint64(encoded[1:]), encoded[idSize:]
 	}
-	payloadOffset := 1 + int(encoded[0])
-	return wire.Message{Topic: string(encoded[1:payloadOffset]), Payload: encoded[payloadOffset:]}, nil
+	if message.Topic, message.Payload, err = parseText(encoded); err == nil && encoded[0]&senderFlag != 0 {
+		message.Sender, message.Payload, err = parseText(message.Payload)
+	}
+	return message, err
+}
+
+func parseText(encoded []byte) (text string, rest []byte, err error) {
+	if len(encoded) == 0 || int(encoded[0]&^senderFlag) >= len(encoded) {
+		return "", nil, fmt.Errorf("%w: message ends in its topic or sender, after %d bytes", wire.ErrMalformed, len(encoded))
+	}
+	end := 1 + int(encoded[0]&^senderFlag)
+	return string(encoded[1:end]), encoded[end:], nil
 }

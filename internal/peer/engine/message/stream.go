@@ -69,6 +69,25 @@ func (s *Stream) SetReceiptSupport(isSupported bool) {
 	s.reliable.releaseMessages()
 }
 
+// CountUnconfirmed returns the number of reliable messages that the other application is not known to have consumed.
+func (s *Stream) CountUnconfirmed() int { return s.reliable.bufferedCount }
+
+// Withdraw removes and returns the reliable messages, unless a record of them may have left.
+func (s *Stream) Withdraw() (messages []wire.Message) {
+	if s.reliable.receiptSupport != supportUnknown {
+		return nil
+	}
+	var encoded []byte
+	for _, queued := range s.reliable.fragments {
+		if encoded = append(encoded, queued.body...); queued.kind.isLastFragment() {
+			message, _ := parseMessage(encoded) // Send has encoded it.
+			messages, encoded = append(messages, message), nil
+		}
+	}
+	s.reliable = reliableSender{firstIndex: s.reliable.firstIndex}
+	return messages
+}
+
 // MarkConsumed reports that the application has consumed the oldest reliable message that TakeMessages has returned.
 func (s *Stream) MarkConsumed() { s.receiver.markConsumed() }
 

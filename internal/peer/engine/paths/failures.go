@@ -25,6 +25,11 @@ func (f *Failures) RecordRouteFailure(route transport.RouteFailure) {
 	f.addFailure(failure{fmt.Sprintf("%s from %s to %s", route.Protocol, uplink, route.Remote), route.Cause})
 }
 
+// RecordRelayRefusal records why a relay has refused the ticket or its path.
+func (f *Failures) RecordRelayRefusal(relayID, cause string) {
+	f.addFailure(failure{"ticket at " + relayID, cause})
+}
+
 // RecordPathFailure records why a path ended.
 func (f *Failures) RecordPathFailure(cause string) { f.addFailure(failure{"path", cause}) }
 

@@ -146,3 +146,33 @@ func TestStandbyOutlivesItsReplacementOnlyWhileItMayBeNeeded(t *testing.T) {
 	grant.Paths[1].Retired = false
 	require.Equal(t, paths.Plan{Drop: 2}, planAt(0, 1), "it was reinstated")
 }
+
+func TestMoveFromADetourToTheNearRelayNeedsNoAttempt(t *testing.T) {
+	for _, detour := range []*wire.Path{{IsDetour: true}, {IsDetour: true, Retired: true}, {}} {
+		grant := newGrant(2)
+		grant.KeepsTwoRelays, grant.Paths[1].IsDetour, grant.Paths[1].Retired = true, detour.IsDetour, detour.Retired
+		grant.Paths = append(grant.Paths, &wire.Path{Id: 3, Kind: wire.PathKind_RELAY})
+		planner := paths.NewPlanner(true)
+		planner.PlanPaths(start, 0, grant, nil, 3)
+		plan := planner.PlanPaths(start+time.Minute, 0, grant, nil, 3)
+		require.Equal(t, detour.IsDetour && !detour.Retired, plan.Promote == 0, "%+v", detour)
+	}
+}
+
+func TestRevisionsOnAScarceLinkWaitForTheAcknowledgement(t *testing.T) {
+	set, _ := openPaths(newGrant(1))
+	exchange := paths.NewExchange(set)
+	exchange.SetLinkScarce(true)
+	revise := func(now time.Duration) []*wire.Description {
+		exchange.HandleSignal(now, &wire.Signal{})
+		exchange.SetLocalDescription(1, transport.LocalDescription{})
+		return exchange.TakeSignal(now, 0, false).GetDescriptions()
+	}
+	first := revise(start)
+	require.Len(t, first, 1)
+	require.Empty(t, revise(start+time.Second))
+	exchange.HandleSignal(start+2*time.Second, &wire.Signal{Acknowledgements: first})
+	require.Len(t, revise(start+2*time.Second), 1)
+	require.Empty(t, revise(start+5*time.Second))
+	require.Len(t, revise(start+6*time.Second), 1, "a lost description is repeated")
+}

@@ -34,7 +34,17 @@ type openPath struct {
 	description                   *wire.Description
 	descriptionDueAt              time.Duration
 	localSequence, remoteSequence uint32
-	relayID                       string
+	// The description sentSequence left through signaling at sentAt, which is 0 once it is acknowledged.
+	sentSequence uint32
+	sentAt       time.Duration
+	// ticketConfig is nil for a granted path.
+	ticketConfig *wire.PathConfig
+	rendezvous   rendezvousDelivery
+	relayID      string
+	// overdueAt is when signaling should have acknowledged a description of this path; 0 until it has sent one.
+	overdueAt time.Duration
+	// routedSequence is that of the newest description that was sent on the routes.
+	routedSequence uint32
 }
 
 // Set holds the open paths of one instance.
@@ -46,6 +56,8 @@ type Set struct {
 	// closed lists the newest closed paths, which are never opened again.
 	closed []wire.PathID
 	listed []Path
+	// instances may use the open paths.
+	instances instancePair
 }
 
 // NewSet returns an empty Set.
@@ -74,7 +86,7 @@ func (s *Set) GetRelayID(id wire.PathID) string {
 // AddConfigs keeps configs until Synchronize opens their paths.
 func (s *Set) AddConfigs(configs []*wire.PathConfig) { s.configs = append(s.configs, configs...) }
 
-// Synchronize opens the paths of grant, which may be nil, and then closes all others. It keeps
+// Synchronize opens the paths of grant, which may be nil, and then closes all others but its instances' ticket paths. It keeps
 // the configurations of the paths of newest. It reports whether it opened any.
 func (s *Set) Synchronize(now time.Duration, grant, newest *wire.Grant) (hasOpened bool) {
 	s.configs = slices.DeleteFunc(s.configs, func(config *wire.PathConfig) bool {
@@ -94,10 +106,11 @@ func (s *Set) Synchronize(now time.Duration, grant, newest *wire.Grant) (hasOpen
 				path.RetiredAt = now
 			}
 			path.Path.Path = granted
-		} else {
+		} else if !path.isFromTicket() || getInstancePair(grant) != s.instances {
 			s.Close(wire.PathID(path.Id))
 		}
 	}
+	s.instances = getInstancePair(grant)
 	return hasOpened
 }
 
@@ -120,7 +133,7 @@ func (s *Set) FindClosed(grant *wire.Grant) wire.PathID {
 	return 0
 }
 
-// ListGranted returns the grant's records of the open paths.
+// ListGranted returns the records of the open paths, including those that a ticket has opened.
 func (s *Set) ListGranted() []*wire.Path {
 	granted := make([]*wire.Path, len(s.open))
 	for index, path := range s.open {
@@ -129,12 +142,14 @@ func (s *Set) ListGranted() []*wire.Path {
 	return granted
 }
 
-// ListPaths returns the open paths, oldest first. The result is valid until the next call.
+// ListPaths returns the open paths of the grant, oldest first. The result is valid until the next call.
 func (s *Set) ListPaths(getAnsweredAt func(wire.PathID) time.Duration) []Path {
 	s.listed = s.listed[:0]
 	for _, path := range s.open {
 		path.AnsweredAt = max(path.AnsweredAt, getAnsweredAt(wire.PathID(path.Id)))
-		s.listed = append(s.listed, path.Path)
+		if !path.isFromTicket() {
+			s.listed = append(s.listed, path.Path)
+		}
 	}
 	return s.listed
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// degradedTimeout is the time from the last evidence to the degraded status:
+	// DegradedTimeout is the time from the last evidence to the degraded status:
 	// the promised 15 s less a margin for late timers and delayed reports.
-	degradedTimeout = 14 * time.Second
+	DegradedTimeout = 14 * time.Second
 	// confirmationMargin is added to the round trips in which a path or the registry should confirm the evidence.
 	confirmationMargin = 500 * time.Millisecond
 )
@@ -44,6 +44,8 @@ type Observation struct {
 	VideoFault wire.Reason
 	// IsVideoOff is true if this peer expects no video.
 	IsVideoOff bool
+	// IsIdle is true while another leg carries the call.
+	IsIdle bool
 	// EvidencePath has proved the session alive under the epoch of Grant; 0 if none has.
 	EvidencePath wire.PathID
 	// Grant is the newest one.
@@ -153,7 +155,7 @@ func (m *Machine) detectFailure(observed Observation) bool {
 		return m.previous.Stall == wire.Reason_NO_REASON && !isSameOutage || outlastsRecovery
 	}
 	// The expert sees a frozen picture first. Its attempt is the field peer's too.
-	isReported := m.role == wire.Role_FIELD && observed.Grant.Outcome == wire.Outcome_OPEN &&
+	isReported := m.role.SendsVideo() && observed.Grant.Outcome == wire.Outcome_OPEN &&
 		observed.Grant.GetRequiredProof() >= wire.ProofFreshFrame
 	return m.state == Working && (observed.BelowMinFrameRate || isReported)
 }
@@ -189,7 +191,10 @@ func (m *Machine) GetRecoveredPath() wire.PathID {
 	if observed.Grant.Outcome != wire.Outcome_OPEN || awaitsPreferred || !m.hasRequiredProof() {
 		return 0
 	}
-	return wire.PathID(path.GetId())
+	if path == nil && !observed.EvidencePath.IsFromTicket() {
+		return 0
+	}
+	return observed.EvidencePath
 }
 
 // hasRequiredProof reports whether the newest observation's evidence is of the kind that its grant requires.
@@ -199,7 +204,7 @@ func (m *Machine) hasRequiredProof() bool {
 		return true
 	case m.previous.IsVideoOff:
 		// A field peer may have missed the expert's resume.
-		return m.role == wire.Role_EXPERT
+		return m.role.ReceivesVideo()
 	default:
 		return proof == wire.ProofFreshFrame || m.previous.Sustained
 	}
@@ -214,7 +219,7 @@ func (m *Machine) GetDegradedTime() time.Duration {
 	if m.state == Working {
 		return clock.Never
 	}
-	return m.since + degradedTimeout
+	return m.since + DegradedTimeout
 }
 
 // GetStatus returns the status of the state, and the reason for it that recovery knows.

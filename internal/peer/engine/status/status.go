@@ -27,6 +27,12 @@ type Status struct {
 	AudioReason wire.Reason
 	// AudioDelay is the delay of the other peer's speech while it is late; otherwise 0.
 	AudioDelay time.Duration
+	// CaptureUnverified is true if the field peer's camera may hang or replay old pictures unnoticed.
+	CaptureUnverified bool
+	// Thumbnail is true while the expert's newest picture is a thumbnail.
+	Thumbnail bool
+	// UsesSFU is true while an SFU carries the call, which is not encrypted end to end.
+	UsesSFU bool
 	// Detail names the cause, if one is known: what failed on each route, or the server's explanation.
 	Detail string
 }
@@ -44,6 +50,17 @@ type Publisher struct {
 func (p *Publisher) IsDue(now time.Duration, status wire.Status, reason, audioReason wire.Reason) bool {
 	isReasonDue := p.hasOtherReasons(reason, audioReason) && now-p.reasonAt >= reasonInterval
 	return status != p.published.Status || isReasonDue || now-p.publishedAt >= detailInterval
+}
+
+// OmitsSFU reports whether the user has yet to be told that the call usesSFU, which must not wait.
+func (p *Publisher) OmitsSFU(usesSFU bool) bool { return usesSFU && !p.published.UsesSFU }
+
+// Expire makes the next Status due at once.
+func (p *Publisher) Expire() { p.publishedAt = 0 }
+
+// IsInOutage reports whether the published status is RECOVERING or DEGRADED.
+func (p *Publisher) IsInOutage() bool {
+	return p.published.Status == wire.Status_RECOVERING || p.published.Status == wire.Status_DEGRADED
 }
 
 // RepeatReport makes the next TakeReport return a report.
@@ -67,11 +84,15 @@ func (p *Publisher) Publish(now time.Duration, current Status) bool {
 
 // TakeReport returns the report for the server, or nil if neither it nor isFrozen has changed.
 func (p *Publisher) TakeReport(epoch wire.Epoch, isFrozen bool) *wire.Report {
-	isSameStatus := p.reported.GetStatus() == p.published.Status && p.reported.GetReason() == p.published.Reason
+	isSameStatus := p.reported.GetStatus() == p.published.Status && p.reported.GetReason() == p.published.Reason &&
+		p.reported.GetIsCaptureUnverified() == p.published.CaptureUnverified
 	if isSameStatus && p.reported.GetEpoch() == uint64(epoch) && isFrozen == p.wasFrozen {
 		return nil
 	}
 	p.wasFrozen = isFrozen
-	p.reported = &wire.Report{Epoch: uint64(epoch), Status: p.published.Status, Reason: p.published.Reason}
+	p.reported = &wire.Report{
+		Epoch: uint64(epoch), Status: p.published.Status, Reason: p.published.Reason,
+		IsCaptureUnverified: p.published.CaptureUnverified,
+	}
 	return p.reported
 }

@@ -15,15 +15,27 @@ const (
 	stageOpen
 	stageVerified
 	stagePublished
+	stageWithheld
+)
+
+// stateWait is how far a change of the persisted state is from being stored.
+type stateWait uint8
+
+const (
+	stateWaitNone stateWait = iota
+	stateWaitDue
+	stateWaitStarted
 )
 
 // incoming is a transfer at its receiver.
 type incoming struct {
 	state
 	stage fileStage
-	// isMarkStored is true once the state that MarkVerified has changed is stored. Only that mark keeps the file
-	// if a restore loses the transfer, so the registry hears of the verification afterwards.
-	isMarkStored bool
+	// stateWait holds up the disk and the registry after MarkVerified, which alone keeps the file
+	// if a restore loses the transfer, and after the transfer has entered or left the provisional list.
+	stateWait stateWait
+	// isApproved is true if the sender or a tombstone has ruled out a cancellation after the session's end.
+	isApproved bool
 	// requested is true once the sender has asked for the transfer, which opens it beyond maxActiveCount.
 	requested bool
 	// inventoryDue is true if the sender needs an inventory once the file is open.
@@ -67,23 +79,31 @@ func (in *incoming) coversFile(chunks wire.Ranges) bool {
 }
 
 func (in *incoming) isFinalizing() bool {
-	return in.record.State == wire.TransferState_TRANSFER_FINALIZING
+	return in.record.GetState() == wire.TransferState_TRANSFER_FINALIZING
 }
 
-// mayPublish reports whether a transfer that ended unconfirmed can still turn out to be whole.
+// mayBeWhole reports whether a transfer that ended unconfirmed can still be published or withheld.
 // A failed operation is repeated unless isFinal, because it may have published the file.
-func (in *incoming) mayPublish(isFinal bool) bool {
-	// The last chunks are saved, and an empty file is bound to its store, only after the verification.
-	// From then on the users' choices have no effect.
-	wasVerified := in.record.StoreId != "" && in.coversFile(in.record.Saved)
-	isStopped := (in.paused || in.cancelled) && !wasVerified || in.failure != "" || in.diskFailing && isFinal
+func (in *incoming) mayBeWhole(isFinal bool) bool {
+	isStopped := in.cancelled && !hasFinalized(in.record, in.file) || in.failure != "" || in.diskFailing && isFinal
 	return in.operationPending ||
 		!isStopped && (in.stage == stageClosed || in.stage < stagePublished && in.coversFile(in.durable))
 }
 
-// resolutionSteps holds the next operation of a resolving transfer. Each one
-// also succeeds on a file that an earlier instance has published.
-var resolutionSteps = [...]OperationKind{stageClosed: OpenFile, stageOpen: VerifyFile, stageVerified: PublishFile}
+// planResolution starts the next operation of a transfer that ended unconfirmed.
+// Each one also succeeds on a file that an earlier instance has published.
+func (in *incoming) planResolution(schedule *schedule) {
+	switch {
+	case in.stage == stageClosed:
+		schedule.startOperation(&in.state, OpenFile, nil)
+	case in.stage == stageOpen:
+		schedule.startOperation(&in.state, VerifyFile, nil)
+	case hasFinalized(in.record, in.file) || in.isApproved && !in.paused && !in.cancelled:
+		schedule.startOperation(&in.state, PublishFile, nil)
+	case schedule.isDue(schedule.approvalDeadline):
+		schedule.startOperation(&in.state, WithholdFile, nil)
+	}
+}
 
 // getRefusal returns why the transfer accepts no segments, or NO_REASON.
 func (in *incoming) getRefusal() wire.Reason {
@@ -110,7 +130,7 @@ func (in *incoming) getWaitReason() wire.Reason {
 		return wire.Reason_NO_REASON
 	case in.failure == "" && (in.operationPending || in.diskFailing):
 		return wire.Reason_STORAGE_BACKPRESSURE
-	case in.failure != "" || in.stage >= stageVerified:
+	case in.failure != "" || in.stage >= stageVerified || in.isProvisional():
 		return wire.Reason_REGISTRY_UNAVAILABLE
 	}
 	return wire.Reason_NO_REASON
@@ -123,13 +143,16 @@ func (in *incoming) planOperation(schedule *schedule, mayOpen bool) {
 	}
 	switch {
 	case in.isResolving:
-		schedule.startOperation(&in.state, resolutionSteps[in.stage], nil)
+		in.planResolution(schedule)
 	case in.isTerminal() && in.stage == stagePublished && schedule.sessionEnded:
 		// The store's record of the publication stays, in case neither the registry nor the state gets the outcome.
 		schedule.startLastOperation(&in.state, CloseFile)
 	case in.isTerminal():
 		schedule.startLastOperation(&in.state, RemoveFile)
 	case in.failure != "":
+	case in.stateWait != stateWaitNone:
+		in.stateWait = stateWaitStarted
+		schedule.startOperation(&in.state, AwaitState, nil)
 	case in.stage == stageClosed:
 		if in.isFinalizing() || in.isRunning() && (mayOpen || in.requested) {
 			schedule.startOperation(&in.state, OpenFile, nil)
@@ -144,10 +167,8 @@ func (in *incoming) planOperation(schedule *schedule, mayOpen bool) {
 		if in.stage != stagePublished {
 			schedule.startOperation(&in.state, PublishFile, nil)
 		}
-	case in.stage == stageOpen && in.coversFile(in.durable):
+	case in.stage == stageOpen && in.coversFile(in.durable) && !in.isProvisional():
 		schedule.startOperation(&in.state, VerifyFile, nil)
-	case in.stage == stageVerified && !in.isMarkStored:
-		schedule.startOperation(&in.state, AwaitState, nil)
 	}
 }
 
@@ -165,11 +186,15 @@ func (in *incoming) handleSuccess(result Result) {
 			in.setFailure(fmt.Sprintf("%d received chunks did not match their digests", in.corruptCount))
 		}
 	case VerifyFile:
-		in.stage = stageVerified
+		in.stage, in.stateWait = stageVerified, stateWaitDue
 	case AwaitState:
-		in.isMarkStored = true
+		if in.stateWait == stateWaitStarted {
+			in.stateWait = stateWaitNone
+		}
 	case PublishFile:
 		in.stage, in.location = stagePublished, result.Location
+	case WithholdFile:
+		in.stage, in.location = stageWithheld, result.Location
 	}
 }
 
@@ -177,13 +202,13 @@ func (in *incoming) handleSuccess(result Result) {
 func (in *incoming) buildChange() *wire.TransferChange {
 	var next wire.TransferState
 	switch {
-	case in.isTerminal():
+	case in.isTerminal() || in.isProvisional():
 		return nil
 	case in.failure != "":
 		return in.buildFailureChange()
 	case in.stage == stagePublished:
 		next = wire.TransferState_TRANSFER_COMPLETED
-	case in.stage == stageVerified && !in.isMarkStored:
+	case in.stateWait != stateWaitNone:
 		return nil
 	case in.stage == stageVerified && in.isRunning():
 		next = wire.TransferState_TRANSFER_FINALIZING
@@ -200,10 +225,14 @@ func (in *incoming) buildChange() *wire.TransferChange {
 
 func (in *incoming) buildProgress() Progress {
 	progress := in.state.buildProgress()
-	progress.Location = in.location
-	if in.isTerminal() && in.stage == stagePublished {
+	switch {
+	case in.stage == stageWithheld:
+		progress.State, progress.Failure = wire.TransferState_TRANSFER_FAILED, withheldFailure+in.location
+	case in.stage == stagePublished && in.isTerminal():
 		// The disk outranks a record that ended without the receiver's confirmation.
-		progress.State, progress.Failure = wire.TransferState_TRANSFER_COMPLETED, ""
+		progress.State, progress.Failure, progress.Location = wire.TransferState_TRANSFER_COMPLETED, "", in.location
+	default:
+		progress.Location = in.location
 	}
 	return progress
 }

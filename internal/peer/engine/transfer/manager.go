@@ -19,6 +19,8 @@ type Manager struct {
 
 	role    wire.Role
 	storeID string
+	// isStoreUnknown is true from MarkStoreUnknown until OpenStore.
+	isStoreUnknown bool
 	// finished holds the transfers that have ended and been released, with the versions of their last records.
 	finished map[wire.TransferID]uint64
 	// verified holds the incoming transfers that ListFinalRecords has found marked by MarkVerified.
@@ -30,27 +32,31 @@ type Manager struct {
 	// isFinal is true once the session has ended and no confirmation is possible any more.
 	sessionEnded, isFinal  bool
 	isDiskTimeoutSuspended bool
-	// deletion is set by HandleDeletion, and lostCancellations by AddLostCancellations.
-	deletion          *wire.SocketError
-	lostCancellations []uint64
+	// deletion is set by HandleDeletion. HandleSenderDecisions sets the sorted lostCancellations and approved.
+	deletion                    *wire.SocketError
+	lostCancellations, approved []uint64
 	// changed is true if an event since the last pass may have created work.
 	changed  bool
 	schedule schedule
 	watchdog diskWatchdog
 	batcher  changeBatcher
 	progress []Progress
+
+	provisional provisionalList
 }
 
 // NewManager returns the Manager of the peer that has role and the store storeID.
 func NewManager(role wire.Role, storeID string) *Manager {
 	return &Manager{
 		Sender:   Sender{byID: map[wire.TransferID]*outgoing{}},
-		Receiver: Receiver{byID: map[wire.TransferID]*incoming{}},
+		Receiver: Receiver{byID: map[wire.TransferID]*incoming{}, obsolete: obsoleteFiles{}},
 		role:     role,
 		storeID:  storeID,
 		finished: map[wire.TransferID]uint64{},
 		verified: map[wire.TransferID]bool{},
 		schedule: schedule{deadline: clock.Never},
+
+		provisional: provisionalList{everListed: map[wire.TransferID]bool{}},
 	}
 }
 
@@ -63,6 +69,7 @@ func (m *Manager) SetEpoch(epoch wire.Epoch) {
 
 // SendFile starts an outgoing transfer. A known id is ignored, with ErrAlreadyEnded if its transfer has ended.
 func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
+	m.discardProvisional(id)
 	_, isFinished := m.finished[id]
 	if known := m.findState(id); isFinished || known != nil && known.isTerminal() {
 		return ErrAlreadyEnded
@@ -71,6 +78,9 @@ func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 	}
 	if err := file.Validate(); err != nil {
 		return err
+	}
+	if m.isStoreUnknown {
+		return store.ErrUnreadable
 	}
 	unfinishedCount, offerSize := 0, file.SizeVT()
 	for _, transfer := range m.Sender.transfers {
@@ -112,7 +122,7 @@ func (m *Manager) RequireUnchangedSource(id wire.TransferID) {
 // SetOfferHeld keeps the offer of an outgoing transfer from the registry, or releases it.
 func (m *Manager) SetOfferHeld(id wire.TransferID, isHeld bool) {
 	if transfer := m.Sender.byID[id]; transfer != nil {
-		transfer.isOfferHeld, m.batcher.mayHaveChanges = isHeld, true
+		transfer.isOfferHeld, m.batcher.mayHaveChanges, m.changed = isHeld, true, true
 	}
 }
 
@@ -131,6 +141,7 @@ func (m *Manager) HandleRecord(record *wire.Transfer) {
 		return
 	}
 	delete(m.finished, id)
+	m.reconcileProvisional(record)
 	transfer := m.findState(id)
 	switch {
 	case transfer == nil && record.Sender == m.role:
@@ -141,11 +152,14 @@ func (m *Manager) HandleRecord(record *wire.Transfer) {
 		transfer.isTerminal() && !transfer.isResolving:
 		return
 	}
+	if received := m.Receiver.byID[id]; received != nil && received.isProvisional() {
+		m.unlistProvisional(received)
+	}
 	switch {
 	case record.Sender == m.role:
 		m.Sender.removeSaved(id, wire.Ranges(record.Saved).Subtract(transfer.record.GetSaved()))
 		transfer.isResolving = transfer.checksSource && record.State == wire.TransferState_TRANSFER_COMPLETED
-	case !mayHoldFile(m.storeID, record):
+	case !m.mayHoldFile(record):
 		transfer.setFailure("the receiver restarted with another store, which lacks the saved chunks")
 	case record.UnconfirmedSince != 0 && !record.State.IsTerminal():
 		// The session has ended, and the registry waits for what the disk holds.
@@ -176,13 +190,17 @@ func mayHoldFile(storeID string, record *wire.Transfer) bool {
 // With awaitsReceiver, the transfers that another store can still confirm are left for a second call.
 func (m *Manager) EndSession(awaitsReceiver bool) {
 	m.sessionEnded, m.isFinal, m.changed = true, !awaitsReceiver, true
+	m.DiscardProvisionalTransfers()
+	if m.isFinal {
+		m.schedule.approvalDeadline = 0
+	}
 	for _, transfer := range m.Sender.transfers {
 		if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
 			m.failLocally(&transfer.state, sessionEndedFailure)
 		}
 	}
 	for _, transfer := range m.Receiver.transfers {
-		if transfer.isResolving {
+		if transfer.isApproved = m.isApproved(transfer.id); transfer.isResolving {
 			m.reportProgress(transfer.id)
 		} else if !awaitsReceiver || transfer.record.GetUnconfirmedSince() == 0 {
 			transfer.isResolving = transfer.isFinalizing() ||
@@ -230,8 +248,7 @@ func (m *Manager) HandleResult(now time.Duration, result Result) error {
 		m.replaced = true
 		return store.ErrReplaced
 	}
-	if m.Receiver.obsolete.handleResult(now, result) {
-		m.changed = true
+	if m.handleObsoleteResult(now, result) {
 		return nil
 	}
 	common := m.findState(result.Transfer)
@@ -267,6 +284,9 @@ func (m *Manager) Poll(now time.Duration, sendRate wire.Bitrate) ([]Operation, [
 		m.Sender.planWork(&m.schedule, sendRate)
 		m.Receiver.planWork(&m.schedule)
 		m.releaseFinished()
+	}
+	if m.isStoreUnknown {
+		m.refuseOperations(now)
 	}
 	progress := m.progress
 	m.progress = nil
@@ -321,7 +341,7 @@ func (m *Manager) reportProgress(id wire.TransferID) {
 		if !transfer.isResolving {
 			m.progress = append(m.progress, transfer.buildProgress())
 		}
-	} else if transfer := m.Receiver.byID[id]; !transfer.isResolving || !transfer.mayPublish(m.isFinal) {
+	} else if transfer := m.Receiver.byID[id]; !transfer.isResolving || !transfer.mayBeWhole(m.isFinal) {
 		transfer.isResolving = false
 		progress := transfer.buildProgress()
 		if transfer.stage != stagePublished && !mayHoldFile(m.storeID, transfer.record) {

@@ -43,6 +43,9 @@ const (
 	CloseFile
 	// AwaitState succeeds once the driver has stored the newest state durably, and fails if that write does.
 	AwaitState
+	// WithholdFile keeps a verified file apart from the published ones, closes it and returns its
+	// location. If an earlier instance has published the file, the result is that of PublishFile.
+	WithholdFile
 )
 
 // Chunk is one unit of hashing and saving.
@@ -60,6 +63,8 @@ type Operation struct {
 	Epoch    wire.Epoch
 	File     *wire.FileInfo
 	Chunks   []Chunk
+	// HasSavedChunks is true if the registry has recorded chunks of the transfer.
+	HasSavedChunks bool
 	// IsLast marks the operation that follows the transfer's outcome. The driver runs it once the application
 	// has received that outcome, because its success deletes the outcome from the persisted state.
 	IsLast bool

@@ -43,6 +43,7 @@ type outgoing struct {
 	isOfferHeld bool
 	// readingSize is the size of the chunks in the outstanding read.
 	readingSize int
+	peerOffer   peerOffer
 }
 
 // outgoingChunk is a chunk in the send buffer. A segment in neither mask is in flight.
@@ -142,7 +143,8 @@ func (o *outgoing) isCompletionOverdue(schedule *schedule, isBufferEmpty bool) b
 	if !o.isDrained {
 		o.drainedSince = schedule.now
 	}
-	o.isDrained = isBufferEmpty && o.isRunning() && o.inventoryStatus == inventoryCurrent && len(o.unread) == 0
+	o.isDrained = isBufferEmpty && o.isRunning() && o.record != nil &&
+		o.inventoryStatus == inventoryCurrent && len(o.unread) == 0
 	return o.isDrained && schedule.isDue(o.drainedSince+completionTimeout)
 }
 

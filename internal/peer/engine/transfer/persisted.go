@@ -21,25 +21,6 @@ func ListUnfinished(state *wire.PeerState) []uint64 {
 	return ids[max(0, len(ids)-2*wire.MaxUnfinishedTransferCount):]
 }
 
-// HandleDeletion takes the refusal SESSION_NOT_FOUND, and precedes ListFinalRecords.
-func (m *Manager) HandleDeletion(refusal *wire.SocketError) { m.deletion = refusal }
-
-// AddLostCancellations takes Update.LostCancellations, which only grows, and precedes ListFinalRecords.
-func (m *Manager) AddLostCancellations(ids []uint64) {
-	if len(ids) > len(m.lostCancellations) {
-		m.lostCancellations = ids
-	}
-}
-
-// mayHaveFinalized reports whether a transfer that was last seen active can have become finalizing since.
-func (m *Manager) mayHaveFinalized(id wire.TransferID) bool {
-	unconfirmed := m.deletion.GetUnconfirmedTransfers()
-	if len(unconfirmed) > 0 {
-		return slices.Contains(unconfirmed, uint64(id))
-	}
-	return m.verified[id] && !m.deletion.GetAreOutcomesFinal() && !slices.Contains(m.deletion.GetFinalTransfers(), uint64(id))
-}
-
 // ListFinalRecords returns an outcome for each transfer of state that only a record can make known to a Manager.
 // It is for the end of a session, whose registry may have forgotten them. Any real outcome outranks these.
 func (m *Manager) ListFinalRecords(state *wire.PeerState) (records []*wire.Transfer) {
@@ -96,18 +77,10 @@ func isSuperseded(record *wire.Transfer, state *wire.PeerState) bool {
 	return mayDiffer && !slices.Contains(ListUnfinished(state), record.Id)
 }
 
-func wasLastSeenActive(state *wire.PeerState, id uint64) bool {
-	return slices.ContainsFunc(state.OtherTransfers, func(other *wire.Transfer) bool {
-		return other.Id == id && other.State == wire.TransferState_TRANSFER_ACTIVE
-	})
-}
-
 // ReconcileRecord returns the record that agrees with what this store has reported, or nil if that is unknown.
 func ReconcileRecord(record *wire.Transfer, state *wire.PeerState, role wire.Role) *wire.Transfer {
-	if record.State == wire.TransferState_TRANSFER_CANCELLED && record.UnconfirmedSince != 0 && wasLastSeenActive(state, record.Id) {
-		// A store publishes no file that it has not seen as finalizing, so the cancellation was in time.
-		record = record.CloneVT()
-		record.UnconfirmedSince = 0
+	if record.UnconfirmedSince != 0 && record.Sender != role {
+		record = applyStoredEvidence(record, state)
 	}
 	if !isSuperseded(record, state) {
 		return record
@@ -115,6 +88,10 @@ func ReconcileRecord(record *wire.Transfer, state *wire.PeerState, role wire.Rol
 	if !slices.Contains(state.ReceivedTransfers, record.Id) {
 		if record.Sender != role && record.State.IsTerminal() {
 			// This store has not published the file, so it has reported no other outcome.
+			if !hasFinalized(record, record.File) {
+				record = record.CloneVT()
+				record.UnconfirmedSince = 0
+			}
 			return record
 		}
 		return nil

@@ -15,6 +15,8 @@ type Receiver struct {
 	obsolete  obsoleteFiles
 	// partialSize counts incomplete chunks, and unstoredSize complete ones that are not durable.
 	partialSize, unstoredSize int
+	// windowSize replaces MaxWindowSize unless it is 0.
+	windowSize int
 	// inventoryIDs lists the transfers, known or not, for TakeInventories.
 	inventoryIDs []wire.TransferID
 	// senderWaitReason is the backpressure that the sender has declared since its last new segment.
@@ -42,7 +44,8 @@ func (r *Receiver) HandleSegment(now time.Duration, path wire.PathID, encoded []
 	chunk := transfer.partials[segment.chunkIndex]
 	if chunk == nil {
 		isDuplicate := transfer.complete.Contains(segment.chunkIndex)
-		if isDuplicate || r.partialSize >= maxPartialSize {
+		// Only a sender that ignores the window reaches the second limit.
+		if isDuplicate || r.partialSize >= maxPartialSize || r.unstoredSize >= 2*MaxWindowSize {
 			return isDuplicate, nil
 		}
 		chunk = r.addPartial(transfer, segment.chunkIndex)
@@ -93,7 +96,15 @@ func (r *Receiver) SetSenderWaitReason(reason wire.Reason) {
 }
 
 // GetWindow returns how many bytes the sender may have in flight.
-func (r *Receiver) GetWindow() int { return max(MaxWindowSize-r.unstoredSize, 0) }
+func (r *Receiver) GetWindow() int { return max(cmp.Or(r.windowSize, MaxWindowSize)-r.unstoredSize, 0) }
+
+// SetWindowSize lowers MaxWindowSize for this receiver.
+func (r *Receiver) SetWindowSize(size int) {
+	r.changed, r.windowSize = r.changed || size != r.windowSize, size
+}
+
+// HasTransfers reports whether any incoming transfer has not been released.
+func (r *Receiver) HasTransfers() bool { return len(r.transfers) > 0 }
 
 // GetWaitReason returns the backpressure that stops all receiving now, or that of a blocked disk, if any.
 func (r *Receiver) GetWaitReason() wire.Reason {
@@ -146,6 +157,12 @@ func (r *Receiver) discardPartials(transfer *incoming) {
 	clear(transfer.partials)
 }
 
+func (r *Receiver) discardBuffers(transfer *incoming) {
+	r.discardPartials(transfer)
+	r.unstoredSize -= sumChunkSizes(transfer.file, transfer.unstored)
+	transfer.unstored = nil
+}
+
 // handleNewEpoch is the only point at which acknowledged segments may be
 // discarded. That happens if those of paused transfers leave a sender too little memory.
 func (r *Receiver) handleNewEpoch() {
@@ -175,11 +192,9 @@ func (r *Receiver) planWork(schedule *schedule) {
 	r.obsolete.planRemovals(schedule)
 	for _, transfer := range r.transfers {
 		if transfer.isTerminal() || transfer.failure != "" {
-			r.discardPartials(transfer)
-			r.unstoredSize -= sumChunkSizes(transfer.file, transfer.unstored)
-			transfer.unstored = nil
+			r.discardBuffers(transfer)
 		}
-		if r.obsolete.findState(transfer.id) == nil {
+		if r.obsolete[transfer.id] == nil {
 			transfer.planOperation(schedule, activeCount < maxActiveCount)
 		}
 		if transfer.inventoryDue {

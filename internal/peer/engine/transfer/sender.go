@@ -28,6 +28,7 @@ type Sender struct {
 	// isMetered is true while the only working uplink is one that files may not use.
 	isMetered bool
 	queries   []uint64
+	offers    peerOffers
 	health    healthTracker
 	// changed is true if an event since the last pass may have created work.
 	changed bool
@@ -191,7 +192,9 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 			transfer.claimed = transfer.claimed.Subtract(transfer.claimed.Subtract(transfer.record.GetSaved()))
 			s.queries = append(s.queries, uint64(transfer.id))
 		}
-		needsInventory := transfer.isRunning() && transfer.record != nil && transfer.inventoryStatus != inventoryCurrent
+		// Without a record, the offer to the receiver asks for the first inventory.
+		needsInventory := transfer.isRunning() && transfer.inventoryStatus != inventoryCurrent &&
+			(transfer.record != nil || transfer.inventoryStatus == inventoryOutdated)
 		if !needsInventory && transfer.isUnreadable(schedule) {
 			// It takes neither a slot in the pipeline nor read-ahead from the readable sources.
 			waitReason = cmp.Or(waitReason, wire.Reason_STORAGE_BACKPRESSURE)
@@ -218,6 +221,7 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 			}
 		}
 	}
+	s.offers.planOffers(schedule, s.transfers)
 	s.updateHealth(schedule, waitReason, awaitsInventory, awaitsCompletion)
 	s.changed = false
 }

@@ -76,7 +76,7 @@ func (s *state) setFailure(failure string) {
 func (s *state) endOperation(now time.Duration, err error, isTimeoutSuspended bool) {
 	if !s.diskFailing {
 		s.failingDuration = 0
-	} else if !isTimeoutSuspended {
+	} else if !isTimeoutSuspended && !errors.Is(err, store.ErrUnreadable) {
 		s.failingDuration += now - s.failedAt
 	}
 	s.operationPending, s.diskFailing = false, err != nil
@@ -88,6 +88,8 @@ func (s *state) endOperation(now time.Duration, err error, isTimeoutSuspended bo
 	case errors.Is(err, ErrSourceMissing), errors.Is(err, ErrSourceChanged),
 		errors.Is(err, store.ErrDenied), errors.Is(err, store.ErrDigestMismatch):
 		s.setFailure(err.Error())
+	case errors.Is(err, ErrChunksLost):
+		s.setUncertainFailure(err.Error())
 	case s.failingDuration >= DiskTimeout:
 		s.setUncertainFailure(fmt.Sprintf("disk operations failed for %v: %v", DiskTimeout, err))
 	}
@@ -113,6 +115,8 @@ type schedule struct {
 	deadline   time.Duration
 	// sessionEnded is that of the Manager.
 	sessionEnded bool
+	// approvalDeadline is set by Manager.AwaitApprovals.
+	approvalDeadline time.Duration
 }
 
 // isDue reports whether dueAt has passed, and otherwise makes it a deadline.
@@ -135,10 +139,10 @@ func (s *schedule) isDiskBlocked(transfer *state) bool {
 
 func (s *schedule) startOperation(transfer *state, kind OperationKind, chunks []Chunk) {
 	transfer.operationPending, transfer.operationStartedAt = true, s.now
-	s.operations = append(
-		s.operations,
-		Operation{Kind: kind, Transfer: transfer.id, Epoch: s.epoch, File: transfer.file, Chunks: chunks},
-	)
+	s.operations = append(s.operations, Operation{
+		Kind: kind, Transfer: transfer.id, Epoch: s.epoch, File: transfer.file, Chunks: chunks,
+		HasSavedChunks: len(transfer.record.GetSaved()) > 0,
+	})
 }
 
 // startLastOperation releases a transfer whose outcome has been reported.

@@ -13,8 +13,9 @@ const reportTimeout = 1950 * time.Millisecond
 // faultsByPriority lists causes before their effects. A late picture is measured, and precedes
 // the sender's estimate of a low rate, which a rise of the delay causes on a link of any capacity.
 var faultsByPriority = []wire.Reason{
+	wire.Reason_PEER_ABSENT, wire.Reason_PUBLISHER_STALLED,
 	wire.Reason_CAPTURE_STALLED, wire.Reason_CAPTURE_FROZEN, wire.Reason_DECODER_STALLED,
-	wire.Reason_PLAYER_STALLED,
+	wire.Reason_PLAYER_STALLED, wire.Reason_VIEWERS_STALLED,
 	wire.Reason_VIDEO_LATE, wire.Reason_LOW_BANDWIDTH,
 }
 
@@ -24,6 +25,9 @@ type Remote struct {
 	fault                   wire.Reason
 	frameInterval, frameAge time.Duration
 	uplink                  string
+	isCaptureUnverified     bool
+	showsThumbnail          bool
+	cameraDetail            detailChannel
 }
 
 // NewRemote returns a Remote that assumes frameRate until a heartbeat arrives.
@@ -33,6 +37,8 @@ func NewRemote(frameRate int) Remote {
 
 // HandleHeartbeat records heartbeat, and returns false unless it reports a fresh frame.
 func (r *Remote) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) (health.FrameEvidence, bool) {
+	r.cameraDetail.handleHeartbeat(now, heartbeat, r.fault)
+	r.isCaptureUnverified, r.showsThumbnail = heartbeat.IsCaptureUnverified, heartbeat.ShowsThumbnail
 	r.reportedAt, r.fault, r.uplink = now, heartbeat.VideoFault, heartbeat.Uplink
 	r.frameAge = time.Duration(heartbeat.FrameAgeMs) * time.Millisecond
 	if heartbeat.FrameIntervalMs != 0 {
@@ -48,8 +54,20 @@ func (r *Remote) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) (
 // GetFrameAge returns the age of the expert's late frames, or 0.
 func (r *Remote) GetFrameAge() time.Duration { return r.frameAge }
 
+// GetFrameInterval returns the time between the frames that the field peer produces.
+func (r *Remote) GetFrameInterval() time.Duration { return r.frameInterval }
+
 // GetUplink returns the interface from which the field peer sends, or "" if it is unknown.
 func (r *Remote) GetUplink() string { return r.uplink }
+
+// IsCaptureUnverified returns the field peer's Source.IsUnverified.
+func (r *Remote) IsCaptureUnverified() bool { return r.isCaptureUnverified }
+
+// ShowsThumbnail returns the expert's Sink.ShowsThumbnail.
+func (r *Remote) ShowsThumbnail() bool { return r.showsThumbnail }
+
+// GetCameraDetail returns the field peer's explanation of missing or late pictures, or "".
+func (r *Remote) GetCameraDetail(now time.Duration) string { return r.cameraDetail.getText(now) }
 
 // ExplainVideo returns the most basic of localFault and the other peer's fault, or NO_REASON.
 func (r *Remote) ExplainVideo(now time.Duration, localFault wire.Reason) wire.Reason {

@@ -31,9 +31,12 @@ type Sink struct {
 	// undecodedSince is the arrival of the oldest frame since the last decoded one, or 0.
 	undecodedSince, receivedAt time.Duration
 	isPlayerStalled            bool
-	// isPaused is the expert's own choice. resumedAt is when that ended, until a keyframe from after it arrives.
+	// isPaused is the expert's own choice. resumedAt is when that ended, until the encoding has a keyframe from after it.
 	isPaused  bool
-	resumedAt time.Duration
+	resumedAt [wire.EncodingCount]time.Duration
+	selector  Selector
+	// encoding is that of the newest decoded picture that was not hidden.
+	encoding wire.Encoding
 }
 
 // DecodedFrame is a frame whose picture the decoder has produced.
@@ -47,7 +50,7 @@ type DecodedFrame struct {
 // SetPaused states whether the expert's own choice forbids video at now.
 func (s *Sink) SetPaused(now time.Duration, isPaused bool) {
 	if s.isPaused && !isPaused {
-		s.resumedAt = now
+		s.resumedAt = [...]time.Duration{now, now}
 	}
 	s.isPaused = isPaused
 }
@@ -55,15 +58,20 @@ func (s *Sink) SetPaused(now time.Duration, isPaused bool) {
 // AdmitFrame returns false for a frame that may have been captured before the expert's resume, by a field peer that
 // had not learned of the pause. age exceeds the true age by no more than the resume takes to reach that peer,
 // so the frames that answer the resume are admitted.
-func (s *Sink) AdmitFrame(now, age time.Duration, isKeyframe bool) bool {
-	if s.resumedAt != 0 && (!isKeyframe || age > now-s.resumedAt+ageTolerance) {
+// It completes the header of an admitted frame, which must go to the decoder.
+func (s *Sink) AdmitFrame(now, age time.Duration, frame *wire.FrameHeader) bool {
+	resumedAt := &s.resumedAt[frame.Encoding]
+	if *resumedAt != 0 && (!frame.Keyframe || age > now-*resumedAt+ageTolerance) {
 		return false
 	}
-	s.resumedAt = 0
+	if *resumedAt = 0; frame.Encoding == wire.EncodingMain {
+		s.RecordReceivedFrame(now)
+	}
+	s.selector.SelectFrame(now, age, frame)
 	return true
 }
 
-// RecordReceivedFrame records a frame that goes to the decoder.
+// RecordReceivedFrame records a frame that goes to the main decoder.
 func (s *Sink) RecordReceivedFrame(now time.Duration) {
 	if s.undecodedSince == 0 || now-s.receivedAt >= keyframeRetryTimeout {
 		s.undecodedSince = now
@@ -73,7 +81,13 @@ func (s *Sink) RecordReceivedFrame(now time.Duration) {
 
 // RecordDecodedFrame records frame, and returns false unless it is evidence of health.
 func (s *Sink) RecordDecodedFrame(now time.Duration, frame DecodedFrame, sender *Remote) (health.FrameEvidence, bool) {
-	s.undecodedSince, s.age = 0, frame.Age
+	if frame.Encoding == wire.EncodingMain {
+		s.undecodedSince = 0
+	}
+	if frame.Hidden {
+		return health.FrameEvidence{}, false
+	}
+	s.age, s.encoding = frame.Age, frame.Encoding
 	s.decoded.addFrame(now)
 	timeout, isNew := s.JudgePicture(frame.FrameHeader, sender)
 	if !isNew {
@@ -94,8 +108,11 @@ func (s *Sink) SetPlayerStalled(isStalled bool) { s.isPlayerStalled = isStalled 
 
 // JudgePicture reports whether a decoded frame shows a new picture, and returns the gap after it that is a freeze.
 func (s *Sink) JudgePicture(header wire.FrameHeader, sender *Remote) (timeout time.Duration, isNew bool) {
-	return health.GetVideoTimeout(sender.frameInterval), !header.Repeated && !s.isPlayerStalled
+	return health.GetVideoTimeout(sender.frameInterval), !header.Repeated && !header.Hidden && !s.isPlayerStalled
 }
+
+// ShowsThumbnail reports whether the newest picture is a thumbnail.
+func (s *Sink) ShowsThumbnail() bool { return s.encoding == wire.EncodingThumbnail }
 
 // GetEvidence returns the newest fresh frame under this epoch, or the zero value.
 func (s *Sink) GetEvidence() health.FrameEvidence { return s.fresh }
@@ -130,11 +147,19 @@ func (s *Sink) FindFault(now time.Duration) wire.Reason {
 	}
 }
 
+// IsReceiving reports whether frames arrive, however late, at least as often as moving video needs.
+// A thumbnail counts only once it is shown, because FindFault does not report the failure of its decoder.
+func (s *Sink) IsReceiving(now time.Duration) bool {
+	receivedAt := max(s.receivedAt, s.shownAt)
+	return receivedAt > 0 && now-receivedAt < health.VideoTimeout
+}
+
 // IsStarved reports whether frames have stopped for longer than any slow link explains.
 func (s *Sink) IsStarved(now time.Duration) bool { return now-s.receivedAt >= slowLinkTimeout }
 
 // FillHeartbeat sets the expert's fields of heartbeat.
 func (s *Sink) FillHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) {
+	heartbeat.ShowsThumbnail = s.ShowsThumbnail()
 	heartbeat.FreshPath = uint32(s.fresh.Path)
 	heartbeat.FreshCapturedAtMs = uint64(s.freshCapturedAt.Milliseconds())
 	heartbeat.VideoSustained = s.fresh.Sustained && now-s.fresh.At < s.fresh.Timeout

@@ -53,21 +53,24 @@ func TestSourceMeasuresProducedFrames(t *testing.T) {
 
 func TestRepeatedPictureIsFrozenUnlessDeclaredStill(t *testing.T) {
 	for name, test := range map[string]struct {
-		fingerprintBase, fingerprintStep, payloadStep int
-		isStill                                       bool
-		expected                                      wire.Reason
+		fingerprintBase, fingerprintStep int
+		isBitstreamRepeated              bool
+		isStill                          bool
+		expected                         wire.Reason
 	}{
-		"equal pixels":                   {1, 0, 1, false, wire.Reason_CAPTURE_FROZEN},
-		"equal payloads without pixels":  {0, 0, 0, false, wire.Reason_CAPTURE_FROZEN},
-		"equal payloads of noisy pixels": {1, 1, 0, false, wire.Reason_NO_REASON},
-		"still content":                  {1, 0, 0, true, wire.Reason_NO_REASON},
+		"equal pixels":                    {1, 0, false, false, wire.Reason_CAPTURE_FROZEN},
+		"repeated frames without pixels":  {0, 0, true, false, wire.Reason_CAPTURE_FROZEN},
+		"repeated frames of noisy pixels": {1, 1, true, false, wire.Reason_NO_REASON},
+		"still content":                   {1, 0, true, true, wire.Reason_NO_REASON},
 	} {
 		source, now := video.NewSource(15), start
 		source.SetStillContent(test.isStill)
 		for index := range 13 {
 			now += frameInterval
 			source.RecordCapture(now, now, uint64(test.fingerprintBase+index*test.fingerprintStep))
-			isRepeated := source.RecordEncodedFrame(now, newFrame(now, index*test.payloadStep))
+			frame := newFrame(now, index)
+			frame.Repeated = test.isBitstreamRepeated && index > 0
+			isRepeated := source.RecordEncodedFrame(now, frame)
 			require.Equal(t, index > 0 && test.expected == wire.Reason_CAPTURE_FROZEN, isRepeated, name)
 			source.RecordSentFrame(now)
 		}

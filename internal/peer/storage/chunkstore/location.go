@@ -13,8 +13,8 @@ import (
 
 // Verify creates an empty pending record. Publish durably writes the chosen path to it, moves the
 // file there, and renames the record to the name record. A name record without a partial file so
-// proves the publication, whatever the user has done with the file since. A pending record proves
-// nothing, but says where to look.
+// proves the publication, whatever the user has done with the file since. So does a whiteout in place
+// of the partial file, which the move itself leaves until then. A pending record proves nothing, but says where to look.
 
 // markVerified records that no chunk will be sent again. A full disk must not fail the verification.
 func (f *file) markVerified() {
@@ -51,7 +51,8 @@ func (f *file) findLocation() (string, error) {
 	if ignoreAbsence(err) != nil {
 		return "", err
 	}
-	hasPartial := err == nil
+	hasWhiteout := err == nil && filesystem.IsWhiteout(partialStatus.Mode())
+	hasPartial := err == nil && !hasWhiteout
 	location, err := f.readLocation(namePath)
 	if err != nil || location != "" && !hasPartial {
 		return location, err
@@ -64,6 +65,9 @@ func (f *file) findLocation() (string, error) {
 	}
 	if err != nil || location == "" {
 		return "", err
+	}
+	if hasWhiteout {
+		return location, nil
 	}
 	var isPublished bool
 	if hasPartial {
@@ -139,5 +143,17 @@ func (f *file) commitLocation() error {
 	if err := files.SyncDirectory(filepath.Dir(f.location)); ignoreAbsence(err) != nil {
 		return err
 	}
-	return files.SyncDirectory(f.session.instanceDirectory)
+	if err := files.SyncDirectory(f.session.instanceDirectory); err != nil {
+		return err
+	}
+	f.removeWhiteout()
+	return nil
+}
+
+// removeWhiteout spares programs that copy the output directory a device file. One that stays changes no outcome.
+func (f *file) removeWhiteout() {
+	files, partialPath := f.session.files, f.session.getPartialPath(f.id)
+	if status, err := files.Lstat(partialPath); err == nil && filesystem.IsWhiteout(status.Mode()) {
+		_ = files.Remove(partialPath)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -18,6 +19,11 @@ const maxNameSuffix = 100_000
 
 // Publish fails with [store.ErrDigestMismatch] if the bytes have changed since Verify.
 func (f *file) Publish(epoch wire.Epoch) (string, error) {
+	return f.publishIn(f.info.Directory, epoch)
+}
+
+// publishIn returns the earlier location of a file that has one. directory is relative to the output directory.
+func (f *file) publishIn(directory string, epoch wire.Epoch) (string, error) {
 	f.fence.namesMutex.Lock()
 	defer f.fence.namesMutex.Unlock()
 	if err := f.checkWriter(epoch); err != nil {
@@ -30,7 +36,7 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 		err = f.loadLocation()
 	}
 	if err == nil && f.location == "" {
-		err = f.moveToOutputDirectory()
+		err = f.moveToOutputDirectory(directory)
 	}
 	if err == nil {
 		err = f.commitLocation()
@@ -41,7 +47,7 @@ func (f *file) Publish(epoch wire.Epoch) (string, error) {
 	return f.location, nil
 }
 
-func (f *file) moveToOutputDirectory() error {
+func (f *file) moveToOutputDirectory(directory string) error {
 	if len(f.unsynced) > 0 {
 		if err := f.syncChunks(); err != nil {
 			return err
@@ -59,15 +65,15 @@ func (f *file) moveToOutputDirectory() error {
 	}
 	for {
 		// Another process can take the free name before the rename.
-		if err := f.renameToFreeName(); !errors.Is(err, fs.ErrExist) {
+		if err := f.renameToFreeName(directory); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
 }
 
-func (f *file) renameToFreeName() error {
+func (f *file) renameToFreeName(directory string) error {
 	files := f.session.files
-	directory, err := f.session.createSubdirectory(f.info.Directory)
+	directory, err := f.session.createSubdirectory(directory)
 	if err != nil {
 		return err
 	}
@@ -82,13 +88,23 @@ func (f *file) renameToFreeName() error {
 	if err := f.verifyUnchanged(); err != nil {
 		return err
 	}
-	if err = files.RenameExclusive(f.session.getPartialPath(f.id), location); errors.Is(err, syscall.EXDEV) {
+	if err = renamePartial(files, f.session.getPartialPath(f.id), location); errors.Is(err, syscall.EXDEV) {
 		err = f.moveToOtherDevice(location)
 	}
 	if err == nil {
 		f.location = location
 	}
 	return err
+}
+
+// renamePartial leaves a whiteout where the file system can.
+func renamePartial(files filesystem.FileSystem, partialPath, location string) error {
+	if renamer, isRenamer := files.(filesystem.WhiteoutRenamer); isRenamer {
+		if err := renamer.RenameWithWhiteout(partialPath, location); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	return files.RenameExclusive(partialPath, location)
 }
 
 // moveToOtherDevice publishes a copy below a mount point, which no rename can cross.

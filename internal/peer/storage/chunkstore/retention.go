@@ -9,15 +9,11 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
+	"github.com/galewright/galewright/internal/peer/storage/store"
 )
 
-const (
-	// endedDirectoryName holds one empty marker file, named v1-HASH.STORE_ID.START_COUNT, per ended session.
-	endedDirectoryName = "ended"
-	// endedRetention is how long the state of an ended session is kept. Until then, an
-	// application that restarts with a new token cannot create the session again.
-	endedRetention = 24 * time.Hour
-)
+// endedDirectoryName holds one empty marker file, named v1-HASH.STORE_ID.START_COUNT, per ended session.
+const endedDirectoryName = "ended"
 
 // MarkEnded also deletes the partial files of the session, and the expired data of others.
 // Age never deletes a partial file, because the other peer can keep a session alive for any time.
@@ -73,7 +69,7 @@ func (s *session) createMarker(path, storePrefix string) error {
 func removePartialFiles(files filesystem.FileSystem, instanceDirectory string) error {
 	entries, err := files.ReadDir(instanceDirectory)
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == partialSuffix {
+		if filepath.Ext(entry.Name()) == partialSuffix && !filesystem.IsWhiteout(entry.Type()) {
 			err = errors.Join(err, removeTransferFiles(files, filepath.Join(instanceDirectory, entry.Name())))
 		}
 	}
@@ -84,7 +80,7 @@ func removeExpiredSessions(files filesystem.FileSystem, metadataDirectory string
 	markers, err := files.ReadDir(filepath.Join(metadataDirectory, endedDirectoryName))
 	for _, marker := range markers {
 		// Info fails if another process has removed the marker.
-		if status, infoErr := marker.Info(); infoErr == nil && time.Since(status.ModTime()) > endedRetention {
+		if status, infoErr := marker.Info(); infoErr == nil && time.Since(status.ModTime()) > store.EndedRetention {
 			err = errors.Join(err, removeMarkedSession(files, metadataDirectory, status))
 		}
 	}

@@ -37,8 +37,11 @@ type session struct {
 	identity          identity
 	closed            atomic.Bool
 
-	// stateMutex serializes SaveState.
-	stateMutex sync.Mutex
+	// wasStateStale is set by LoadState.
+	wasStateStale bool
+	// stateMutex serializes SaveState, and protects mayHaveStaleMarker.
+	stateMutex         sync.Mutex
+	mayHaveStaleMarker bool
 	// fenceMutex protects fences and their epoch and writer. It is never held during I/O.
 	fenceMutex sync.Mutex
 	fences     map[wire.TransferID]*fence
@@ -76,7 +79,13 @@ func (s *session) GetIdentity() (storeID string, startCount uint64) {
 }
 
 func (s *session) LoadState() (state []byte, err error) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
 	err = s.runAsOwner(func() error {
+		if s.wasStateStale, err = checkExists(s.files, s.getStaleMarkerPath()); err != nil {
+			return err
+		}
+		s.mayHaveStaleMarker = s.wasStateStale
 		state, err = readFileIfExists(s.files, filepath.Join(s.instanceDirectory, stateFileName))
 		return err
 	})
@@ -87,7 +96,11 @@ func (s *session) SaveState(state []byte) error {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	return s.runAsOwner(func() error {
-		return replaceFile(s.files, filepath.Join(s.instanceDirectory, stateFileName), bytes.NewReader(state))
+		err := replaceFile(s.files, filepath.Join(s.instanceDirectory, stateFileName), bytes.NewReader(state))
+		if err == nil {
+			s.removeStaleMarkerLocked()
+		}
+		return err
 	})
 }
 

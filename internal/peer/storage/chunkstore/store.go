@@ -4,6 +4,7 @@
 //	DIRECTORY/.galewright/v1-HASH/      one session and role, in format version 1
 //	    STORE_ID.START_COUNT/           the instance directory
 //	        state                       the saved state
+//	        state.stale                 exists if the disk has since refused a state with a mute or a pause
 //	        TRANSFER_ID.part            the file's bytes, one SHA-256 per chunk, and the sync bitmap; see recovery.go
 //	        TRANSFER_ID.pending         the relative path that a verified file is about to get; see location.go
 //	        TRANSFER_ID.name            the same record, once the file is published

@@ -5,9 +5,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 )
+
+// EndedRetention is how long a store keeps the state of an ended session. Until then,
+// an application that restarts with a new token cannot create the session again.
+const EndedRetention = 24 * time.Hour
 
 // Errors that callers distinguish. Any other error may be temporary.
 var (
@@ -15,6 +20,8 @@ var (
 	ErrReplaced = errors.New("store: a newer instance has opened the session")
 	// ErrDenied means that the platform allows this peer no storage for files.
 	ErrDenied = errors.New("store: files cannot be stored")
+	// ErrUnreadable means that the stored data cannot be read now, but may be intact. Its transfers wait without a timeout.
+	ErrUnreadable = errors.New("store: the stored data cannot be read now")
 	// ErrStaleEpoch means that the file has been written under a newer epoch.
 	ErrStaleEpoch = errors.New("store: stale epoch")
 	// ErrDigestMismatch means that the stored bytes are not the offered file.
@@ -60,6 +67,12 @@ type File interface {
 	// file, and returns its location. It can be repeated, also after a crash.
 	Publish(epoch wire.Epoch) (location string, err error)
 	Close() error
+}
+
+// MissingFile is an optional method of a [File].
+type MissingFile interface {
+	// WasMissing reports whether the store had nothing of the file when it was opened, not even damaged chunks.
+	WasMissing() bool
 }
 
 // AdvanceEpoch raises *newest to epoch, or fails with [ErrStaleEpoch] if epoch is older.

@@ -145,6 +145,9 @@ func (e *Executor) getSource(id wire.TransferID) (io.ReaderAt, error) {
 func (e *Executor) openFile(operation transfer.Operation) (wire.Ranges, error) {
 	e.files.closeHandle(operation.Transfer)
 	file, durable, err := e.session.OpenFile(operation.Epoch, operation.Transfer, operation.File)
+	if missing, canTell := file.(store.MissingFile); canTell && operation.HasSavedChunks && missing.WasMissing() {
+		return nil, errors.Join(transfer.ErrChunksLost, file.Close())
+	}
 	if err == nil {
 		e.files.putHandle(operation.Transfer, file)
 	}
@@ -165,10 +168,31 @@ func (e *Executor) executeOnOpenFile(result *transfer.Result) (err error) {
 		if result.Location, err = file.Publish(result.Epoch); err == nil {
 			e.files.closeHandle(result.Transfer)
 		}
+	case transfer.WithholdFile:
+		if result.Location, err = store.Withhold(file, result.Epoch); errors.Is(err, store.ErrPublished) {
+			result.Kind = transfer.PublishFile
+			return e.executeOnOpenFile(result)
+		} else if errors.Is(err, errors.ErrUnsupported) {
+			result.Location, err = e.publishAside(result.Operation)
+		}
 	default:
 		err = fmt.Errorf("operation kind %d: %w", result.Kind, errors.ErrUnsupported)
 	}
 	return err
+}
+
+// publishAside withholds a file in a store that can keep only published files, by giving it the directory withheld/ID.
+func (e *Executor) publishAside(operation transfer.Operation) (location string, err error) {
+	operation.File = operation.File.CloneVT()
+	operation.File.Directory = store.GetWithheldDirectory(operation.Transfer)
+	if _, err := e.openFile(operation); err != nil {
+		return "", err
+	}
+	file, _ := e.files.getHandle(operation.Transfer)
+	if err := file.Verify(); err != nil {
+		return "", err
+	}
+	return file.Publish(operation.Epoch)
 }
 
 func storeChunks(file store.File, result *transfer.Result) (err error) {

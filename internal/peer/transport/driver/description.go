@@ -23,8 +23,8 @@ func (c *Core) CandidatesChanged(now time.Duration) { c.describeAt = now }
 func (c *Core) updateDescription() {
 	c.describeAt = clock.Never
 	local, complete := c.agent.DescribeLocal()
-	if c.role == wire.Role_EXPERT && len(local.Candidates) == 0 ||
-		c.role != wire.Role_EXPERT && c.state == stateAwaitingDescription {
+	if c.role.IsOfferer() && len(local.Candidates) == 0 ||
+		!c.role.IsOfferer() && c.state == stateAwaitingDescription {
 		return
 	}
 	c.unpublishedSince = min(c.unpublishedSince, c.now)

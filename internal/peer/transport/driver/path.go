@@ -1,12 +1,12 @@
 package driver
 
 import (
-	"crypto/tls"
 	"slices"
 	"sync/atomic"
 
 	"github.com/galewright/galewright/internal/peer/transport"
 	"github.com/galewright/galewright/internal/peer/transport/ice"
+	"github.com/galewright/galewright/internal/peer/transport/relaylink"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/platform/network"
 	"github.com/galewright/galewright/internal/wire"
@@ -18,7 +18,7 @@ type ProtocolFactory func(*Core, wire.Role) (Protocol, error)
 // Transport implements [transport.Transport].
 type Transport struct {
 	// RelayTLS verifies turns: servers. Nil selects the system's roots.
-	RelayTLS *tls.Config
+	RelayTLS network.TLSSource
 
 	access      *network.Access
 	clock       clock.Clock
@@ -35,20 +35,27 @@ func (t *Transport) OpenPath(
 	role wire.Role, config *wire.PathConfig, handler transport.Handler,
 ) (transport.Path, error) {
 	agentConfig := ice.Config{Access: t.access, TLS: t.RelayTLS, Role: role, Path: config, RouteCounter: new(atomic.Uint32)}
-	core, err := t.openCore(agentConfig, handler, config.Kind == wire.PathKind_RELAY)
+	core, err := t.openCore(agentConfig, handler)
 	if err != nil {
 		return nil, err
 	}
 	return path{core}, nil
 }
 
-func (t *Transport) openCore(config ice.Config, handler transport.Handler, allowsStandby bool) (*Core, error) {
+// OpenRendezvous implements [transport.RendezvousOpener].
+func (t *Transport) OpenRendezvous(urls []string, receive func([]byte)) transport.RendezvousLink {
+	return relaylink.Open(relaylink.Config{Access: t.access, Clock: t.clock, TLS: t.RelayTLS, URLs: urls, Receive: receive})
+}
+
+func (t *Transport) openCore(config ice.Config, handler transport.Handler) (*Core, error) {
 	core := &Core{
 		clock: t.clock, role: config.Role, handler: handler, unpublishedSince: clock.Never, handshakeCheckAt: clock.Never,
 		standby: standbyConnection{replaceAt: clock.Never},
 	}
-	if allowsStandby {
-		core.standby.openCore = func(handler transport.Handler) (*Core, error) { return t.openCore(config, handler, false) }
+	if config.Path.Kind == wire.PathKind_RELAY && !config.IsStandby {
+		standbyConfig := config
+		standbyConfig.IsStandby = true
+		core.standby.openCore = func(handler transport.Handler) (*Core, error) { return t.openCore(standbyConfig, handler) }
 	}
 	var err error
 	if core.protocol, err = t.newProtocol(core, config.Role); err != nil {
@@ -87,7 +94,7 @@ func (p path) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) 
 	}
 	p.core.RunLocked(func() {
 		if p.core.state == stateConnected && p.core.findRoute(route) >= 0 {
-			p.core.protocol.SendDatagrams(route, datagrams)
+			p.core.agent.RunBatch(route, func() { p.core.protocol.SendDatagrams(route, datagrams) })
 		}
 	})
 	if standby := p.core.standby.core.Load(); standby != nil {

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"math"
 	"net/netip"
@@ -55,9 +54,12 @@ type Owner interface {
 type Config struct {
 	Access *network.Access
 	// TLS verifies turns: servers. Nil selects the system's roots.
-	TLS  *tls.Config
+	TLS  network.TLSSource
 	Role wire.Role
 	Path *wire.PathConfig
+	// IsStandby marks the second connection of a relay path to a browser. Its field peer uses only allocations, too.
+	// These keep their addresses when the peer's own changes, which Firefox would not follow.
+	IsStandby bool
 	// RouteCounter is shared by the agents of one path, so that their route IDs differ. Nil selects a new counter.
 	RouteCounter *atomic.Uint32
 }
@@ -66,6 +68,9 @@ type Config struct {
 //
 // Events only record facts and request an Advance, which derives all that is due from them.
 type Agent struct {
+	// hasBatchers is true once a socket has been a network.Batcher.
+	hasBatchers bool
+
 	config Config
 	owner  Owner
 	// ctx ends when the agent is closed.
@@ -118,7 +123,9 @@ func (a *Agent) isExpert() bool    { return a.config.Role == wire.Role_EXPERT }
 func (a *Agent) isRelayPath() bool { return a.config.Path.Kind == wire.PathKind_RELAY }
 
 // usesAllocationsOnly reports whether the sockets only carry traffic to the TURN server.
-func (a *Agent) usesAllocationsOnly() bool { return a.isExpert() && a.isRelayPath() }
+func (a *Agent) usesAllocationsOnly() bool {
+	return a.isRelayPath() && (a.isExpert() || a.config.IsStandby)
+}
 
 // SetRemoteDescription replaces the remote candidates. Open routes keep the credentials that opened them.
 func (a *Agent) SetRemoteDescription(now time.Duration, remote Description) {

@@ -59,7 +59,9 @@ func (a *Agent) handleCheck(now time.Duration, local *endpoint, source netip.Add
 	username, _ := check.Get(stun.AttrUsername)
 	remoteUfrag, isForThisAgent := strings.CutPrefix(string(username), a.local.Ufrag+":")
 	integrity := stun.NewShortTermIntegrity(a.local.Password)
-	if !isForThisAgent || integrity.Check(check) != nil {
+	// A route that could not answer must not open.
+	isDiverted := local.socket != nil && local.uplink.IsDiverted(source.Addr())
+	if !isForThisAgent || isDiverted || integrity.Check(check) != nil {
 		return
 	}
 	p := a.findPair(local, source)

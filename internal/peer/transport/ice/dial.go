@@ -71,9 +71,9 @@ func (t dialTarget) formatAddress() string {
 func (a *Agent) listDialTargets(u *uplink, protocol transport.Protocol) (targets []dialTarget) {
 	for _, server := range a.servers.listURIs(protocol) {
 		ip, _ := netip.ParseAddr(server.Host)
-		_, hasRoute := u.SelectAddress(ip)
+		hasRoute, isDiverted := a.assessServerRoute(u, ip)
 		switch {
-		case a.isReservedForLoopback(u, ip):
+		case a.isReservedForLoopback(u, ip) || isDiverted && !hasRoute:
 		case hasRoute || u.HasDefaultRoute():
 			targets = append(targets, dialTarget{server, u.Addresses[0], server.Host})
 			// The URLs of a path name one relay, so its UDP address saves a new path the round trip of a lookup.
@@ -85,6 +85,17 @@ func (a *Agent) listDialTargets(u *uplink, protocol transport.Protocol) (targets
 		}
 	}
 	return targets
+}
+
+// assessServerRoute reports whether u has a route to the server with the address ip, and whether a tunnel takes an address
+// of that server from u. The invalid ip of a server with a name stands for the relay's UDP addresses.
+func (a *Agent) assessServerRoute(u *uplink, ip netip.Addr) (hasRoute, isDiverted bool) {
+	if ip.IsValid() {
+		_, hasRoute = u.SelectAddress(ip)
+		return hasRoute, u.IsDiverted(ip)
+	}
+	return !isLoopback(u.Uplink) && a.canReachServerByUDP(u),
+		slices.ContainsFunc(a.servers.addresses, func(server netip.AddrPort) bool { return u.IsDiverted(server.Addr()) })
 }
 
 // advanceStreams dials while client has no stream, or one on which the server has stopped answering.

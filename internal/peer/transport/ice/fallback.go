@@ -129,7 +129,8 @@ func (a *Agent) RequestStreams(now time.Duration, uplinkName string) {
 	}
 }
 
-// advanceFallback starts, advances and closes the TURN clients of u. Each is a fallback, except the expert's over UDP.
+// advanceFallback starts, advances and closes the TURN clients of u. Each is a fallback, except
+// the one over UDP of an end that uses only allocations.
 func (a *Agent) advanceFallback(now time.Duration, u *uplink) {
 	for _, client := range u.clients {
 		a.advanceClient(now, client)
@@ -139,7 +140,7 @@ func (a *Agent) advanceFallback(now time.Duration, u *uplink) {
 		streamsAt = now
 		a.scheduleAdvance(u.streamsRequestedUntil)
 	}
-	if !a.isExpert() {
+	if !a.usesAllocationsOnly() {
 		a.updateFallback(now, u, transport.UDP, udpAt)
 	}
 	a.updateFallback(now, u, transport.TCP, streamsAt)

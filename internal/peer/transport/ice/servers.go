@@ -68,6 +68,11 @@ func getProtocol(uri *stun.URI) transport.Protocol {
 	return transport.UDP
 }
 
+func hasName(uri *stun.URI) bool {
+	_, err := netip.ParseAddr(uri.Host)
+	return err != nil
+}
+
 func (l *serverList) listURIs(protocol transport.Protocol) []*stun.URI {
 	return slices.DeleteFunc(slices.Clone(l.uris), func(uri *stun.URI) bool { return getProtocol(uri) != protocol })
 }
@@ -108,15 +113,16 @@ func (a *Agent) sendToServers(s *socket, message []byte) {
 // prefetchNames looks up the servers' names now, because the resolver may fail together with the first route.
 func (a *Agent) prefetchNames() {
 	for _, uri := range a.servers.uris {
-		if _, err := netip.ParseAddr(uri.Host); err != nil {
+		if hasName(uri) {
 			go a.config.Access.PrefetchHost(a.ctx, uri.Host)
 		}
 	}
 }
 
-// scheduleLookup requests a lookup if an uplink knows no server. For a literal, a lookup finds its NAT64 address.
+// scheduleLookup requests a lookup if a server has a name, or an uplink knows no server. For a literal, a lookup finds its NAT64 address.
 func (a *Agent) scheduleLookup(now time.Duration) {
-	if slices.ContainsFunc(a.uplinks, func(u *uplink) bool { return u.HasDefaultRoute() && !a.canReachServerByUDP(u) }) {
+	if slices.ContainsFunc(a.servers.listURIs(transport.UDP), hasName) ||
+		slices.ContainsFunc(a.uplinks, func(u *uplink) bool { return u.HasDefaultRoute() && !a.canReachServerByUDP(u) }) {
 		a.servers.lookupAt = now
 	}
 }

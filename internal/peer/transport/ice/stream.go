@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/netip"
@@ -86,19 +85,8 @@ func (a *Agent) connectStream(ctx context.Context, target dialTarget) (net.Conn,
 	if !target.server.IsSecure() {
 		return conn, nil
 	}
-	encrypted := tls.Client(conn, a.buildTLSConfig(target.server.Host))
+	encrypted := a.config.TLS.NewClient(conn, target.server.Host)
 	return encrypted, encrypted.HandshakeContext(dialContext)
-}
-
-func (a *Agent) buildTLSConfig(host string) *tls.Config {
-	config := a.config.TLS.Clone()
-	if config == nil {
-		config = &tls.Config{}
-	}
-	if config.ServerName == "" {
-		config.ServerName = host
-	}
-	return config
 }
 
 func (s *stream) writeQueue(ctx context.Context, conn net.Conn) {

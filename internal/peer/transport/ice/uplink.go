@@ -53,10 +53,26 @@ type endpoint struct {
 // socket is a UDP socket.
 type socket struct {
 	endpoint
-	conn    network.Socket
+	conn network.Socket
+	// batcher is conn if that supports batches, and otherwise nil.
+	batcher network.Batcher
 	binding binding
 	// writeErr is the result of the newest write.
 	writeErr error
+}
+
+// RunBatch calls send, and lets the socket of a direct route combine what that sends.
+func (a *Agent) RunBatch(route transport.RouteID, send func()) {
+	var batched *socket
+	if a.hasBatchers {
+		if p := a.findRoute(route); p != nil && p.local.socket != nil && p.local.socket.batcher != nil {
+			batched = p.local.socket
+			batched.batcher.StartBatch()
+		}
+	}
+	if send(); batched != nil {
+		batched.writeErr = batched.batcher.FinishBatch()
+	}
 }
 
 // writeTo treats an error, such as an interface that is down, as packet loss.
@@ -148,6 +164,7 @@ func (a *Agent) updateUplinks(now time.Duration) {
 	}
 	for _, u := range slices.Concat(removed, a.uplinks) {
 		a.updateSockets(now, u)
+		a.closeDivertedRoutes(now, u)
 	}
 	if len(a.uplinks) == 0 {
 		a.owner.RouteFailed(transport.RouteFailure{Protocol: transport.UDP, Cause: "no network interface is up"})
@@ -173,6 +190,18 @@ func (a *Agent) updateSockets(now time.Duration, u *uplink) {
 	}
 }
 
+// closeDivertedRoutes spares the wait for the silence of the routes whose destinations a new tunnel has taken from u.
+func (a *Agent) closeDivertedRoutes(now time.Duration, u *uplink) {
+	a.removePairs(func(p *pair) bool {
+		return p.local.uplink == u && p.local.socket != nil && u.IsDiverted(p.remote.Address.Addr())
+	})
+	for _, client := range slices.Clone(u.clients) {
+		if u.IsDiverted(client.server.Addr()) {
+			a.closeClient(now, client)
+		}
+	}
+}
+
 func (a *Agent) openSocket(u *uplink, address netip.Addr) {
 	s := &socket{binding: newBinding()}
 	var err error
@@ -183,7 +212,8 @@ func (a *Agent) openSocket(u *uplink, address netip.Addr) {
 			}
 		})
 	})
-	if err != nil {
+	s.batcher, _ = s.conn.(network.Batcher)
+	if a.hasBatchers = a.hasBatchers || s.batcher != nil; err != nil {
 		a.reportFailure(u, transport.UDP, "", network.DescribeError(err))
 		return
 	}

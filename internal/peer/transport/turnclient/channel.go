@@ -48,6 +48,11 @@ func (a *Allocation) Send(now time.Duration, payload []byte, peer netip.AddrPort
 	a.config.Write(indication.Raw)
 }
 
+// IsBound reports whether Send uses a channel for peer.
+func (a *Allocation) IsBound(peer netip.AddrPort) bool {
+	return slices.ContainsFunc(a.channels, func(c *channel) bool { return c.peer == peer && c.bound })
+}
+
 func (a *Allocation) getChannel(peer netip.AddrPort) *channel {
 	for _, channel := range a.channels {
 		if channel.peer == peer {

@@ -16,7 +16,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func newTransport(access *network.Access, relayTLS *tls.Config) transport.Transport {
 	created := New(access, clock.NewSystem())
-	created.RelayTLS = relayTLS
+	created.RelayTLS = network.NewStaticTLSSource(relayTLS)
 	return created
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 
 	"github.com/galewright/galewright/internal/platform/network"
 )
@@ -26,17 +27,37 @@ func New(
 			}
 			return conn, err
 		}
-		context.AfterFunc(ctx, transport.CloseIdleConnections)
 		return transport
 	}
 	return &http.Client{Transport: roundTripper(func(request *http.Request) (*http.Response, error) {
+		var transport *http.Transport
 		if request.URL.Scheme == "https" {
-			return newTransport(access.DialTCP).RoundTrip(request)
+			transport = newTransport(access.DialTCP)
+			keepProtocols(transport, request.URL.Hostname())
+		} else {
+			transport = newTransport(access.DialWithoutProxy)
+			transport.Proxy = http.ProxyFromEnvironment
 		}
-		transport := newTransport(access.DialWithoutProxy)
-		transport.Proxy = http.ProxyFromEnvironment
-		return transport.RoundTrip(request)
+		response, err := transport.RoundTrip(request)
+		// Only a call after RoundTrip ends the handshake of a cancelled request, which a node would otherwise compute.
+		context.AfterFunc(ctx, transport.CloseIdleConnections)
+		return response, err
 	}), CheckRedirect: refuseRedirect}
+}
+
+// keepProtocols makes transport offer its ALPN protocols, which net/http omits for an upgrade in order to exclude HTTP/2.
+func keepProtocols(transport *http.Transport, host string) {
+	config := transport.TLSClientConfig
+	if config == nil || len(config.NextProtos) == 0 || slices.Contains(config.NextProtos, "h2") {
+		return
+	}
+	transport.DialTLSContext = func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		conn, err := transport.DialContext(ctx, protocol, address)
+		if err != nil {
+			return nil, err
+		}
+		return network.NewStaticTLSSource(config).NewClient(conn, host), nil
+	}
 }
 
 // refuseRedirect keeps the token in a WebSocket upgrade from reaching any host but the node.

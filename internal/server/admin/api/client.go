@@ -108,7 +108,7 @@ func Call[Result any](ctx context.Context, client *Client, method, path string, 
 	index := client.preferredIndex.Load()
 	for range client.URLs {
 		err = client.sendRequest(ctx, method, client.URLs[index]+path, encoded, &result)
-		if failure, isResponse := errors.AsType[*Error](err); err == nil || isResponse && !failure.isRetryable() {
+		if err == nil || isFinalError(err) {
 			break
 		}
 		next := (index + 1) % int64(len(client.URLs))
@@ -118,6 +118,12 @@ func Call[Result any](ctx context.Context, client *Client, method, path string, 
 		}
 	}
 	return result, err
+}
+
+// isFinalError reports whether err is an answer that another node would repeat.
+func isFinalError(err error) bool {
+	failure, isResponse := errors.AsType[*Error](err)
+	return isResponse && !failure.isRetryable()
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, target string, body []byte, result any) error {
@@ -132,18 +138,21 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, body []
 		return err
 	}
 	defer response.Body.Close()
-	decoder := json.NewDecoder(response.Body)
 	switch response.StatusCode {
 	case http.StatusOK:
-		return decoder.Decode(result)
+		return json.NewDecoder(response.Body).Decode(result)
 	case http.StatusAccepted, http.StatusNoContent:
 		return nil
 	}
-	if failure := new(Error); decoder.Decode(failure) == nil && failure.Code != "" {
+	return decodeFailure(response)
+}
+
+func decodeFailure(response *http.Response) error {
+	if failure := new(Error); json.NewDecoder(response.Body).Decode(failure) == nil && failure.Code != "" {
 		return failure
 	}
 	return fmt.Errorf(
-		"%s %s: status %d without an API error; expected the admin listener of a signaling node", method, target,
-		response.StatusCode,
+		"%s %s: status %d without an API error; expected the admin listener of a signaling node",
+		response.Request.Method, response.Request.URL, response.StatusCode,
 	)
 }

@@ -9,8 +9,6 @@ import (
 	"io/fs"
 	"net/http"
 	"time"
-
-	"github.com/galewright/galewright/internal/server/registry"
 )
 
 const manifestName = "manifest.json"
@@ -49,39 +47,6 @@ func (c *Client) WriteBackup(ctx context.Context, output io.Writer) (BackupManif
 		}
 	}
 	return manifest, archive.Close()
-}
-
-// CheckBackupReplacement returns an error if later is from a new cluster, into which earlier may have yet to be restored.
-func CheckBackupReplacement(earlier, later fs.FS) error {
-	manifest, err := verifyBackup(later)
-	earlierManifest, _ := verifyBackup(earlier) // The readable shards of a damaged file are still protected.
-	isOtherCluster := earlierManifest.Incarnation != "" && manifest.Incarnation != "" && earlierManifest.Incarnation != manifest.Incarnation
-	for shard := range max(manifest.ShardCount, earlierManifest.ShardCount) {
-		state, cause := loadShard(later, shard), ""
-		if _, isRestored := state.GetRestoreProgress(); !hasHeldSessions(state) {
-			cause = "has never held a session in this cluster, unlike in the existing backup"
-		} else if isOtherCluster && !isRestored {
-			cause = "has not been restored, and the existing backup is of another cluster"
-		}
-		if cause != "" && hasHeldSessions(loadShard(earlier, shard)) {
-			return NewError(CodeConflict, "shard %d %s; restore that file first, or move it away", shard, cause)
-		}
-	}
-	return err
-}
-
-// loadShard returns an empty registry for an unreadable shard.
-func loadShard(archive fs.FS, shard int) *registry.Registry {
-	state := registry.New()
-	if snapshot, err := fs.ReadFile(archive, formatShardName(shard)); err != nil || state.Restore(snapshot) != nil {
-		return registry.New()
-	}
-	return state
-}
-
-// hasHeldSessions relies on a registry's clock advancing only while it has sessions.
-func hasHeldSessions(state *registry.Registry) bool {
-	return state.GetClockMs() > 0 || len(state.ListSessionIDs()) > 0
 }
 
 func writeEntry(archive *zip.Writer, name string, content []byte) error {
@@ -142,6 +107,10 @@ func (c *Client) checkRestoreTarget(ctx context.Context, manifest BackupManifest
 	if err == nil && len(page.Sessions) > 0 {
 		return NewError(CodeConflict, "the cluster already holds the session %q; restore into a new cluster",
 			page.Sessions[0].ID)
+	}
+	if err == nil && manifest.Incarnation != "" && manifest.Incarnation == cluster.Incarnation {
+		return NewError(CodeConflict, "the backup was taken from this cluster at %s, not from the lost one; restore an earlier, dated file",
+			manifest.StartedAt.Format(time.RFC3339))
 	}
 	return err
 }

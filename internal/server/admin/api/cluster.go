@@ -18,6 +18,7 @@ type Cluster struct {
 	Nodes    []SignalingNode `json:"nodes"`
 	Shards   []Shard         `json:"shards"`
 	Relays   []Relay         `json:"relays"`
+	SFUs     []SFU           `json:"sfus,omitempty"`
 	// FormatVersion is the registry format in use. It rises once no node is Outdated.
 	FormatVersion uint32 `json:"format_version"`
 	// Incarnation distinguishes a cluster from earlier ones with its ID. Releases before format 4 omit it.
@@ -49,6 +50,7 @@ type SignalingNode struct {
 
 	NotReadyCause string `json:"not_ready_cause,omitempty"`
 	Outdated      bool   `json:"outdated"`
+	Degraded      bool   `json:"degraded,omitempty"`
 }
 
 // Shard is one Raft group. SessionCount is nil if its leader did not answer.
@@ -72,6 +74,8 @@ type Relay struct {
 	Region           string `json:"region,omitempty"`
 	Zone             string `json:"zone,omitempty"`
 	State            string `json:"state"`
+	Degraded         bool   `json:"degraded,omitempty"`
+	ComplaintCount   int    `json:"complaint_count,omitempty"`
 	DuplicateAddress string `json:"duplicate_address,omitempty"`
 	EgressBps        int64  `json:"egress_bps"`
 	EgressLimitBps   int64  `json:"egress_limit_bps"`
@@ -113,6 +117,8 @@ func ConvertRelay(status pool.Status) Relay {
 		Region:           status.Region,
 		Zone:             status.Zone,
 		State:            state,
+		Degraded:         status.Degraded,
+		ComplaintCount:   status.ComplaintCount,
 		DuplicateAddress: status.DuplicateAddress,
 		EgressBps:        status.EgressRate,
 		EgressLimitBps:   status.EgressLimit,

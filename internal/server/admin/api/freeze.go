@@ -28,6 +28,9 @@ func ConvertAbsence(absence *wire.Freeze) Absence {
 
 // Freeze is a gap between the new pictures that the expert is shown or, without video, a stall of its other evidence.
 type Freeze struct {
+	// ID is 0 for a freeze in progress, and for a record of an earlier release. Revision counts the changes of a record.
+	ID          uint64      `json:"id,omitempty"`
+	Revision    uint32      `json:"revision,omitempty"`
 	StartedAt   time.Time   `json:"started_at"`
 	DurationMs  uint32      `json:"duration_ms"`
 	Cause       string      `json:"cause,omitempty"`
@@ -61,6 +64,7 @@ var freezeSourceTexts = map[wire.FreezeSource]string{
 	wire.FreezeSource_FIELD_CAMERA:      "The technician's camera stopped.",
 	wire.FreezeSource_EXPERT_OFFLINE:    "The expert was offline.",
 	wire.FreezeSource_EXPERT_AWAY:       "The expert's app was reloaded or suspended.",
+	wire.FreezeSource_EXPERT_HANDOVER:   "Another expert or another device took over the call.",
 	wire.FreezeSource_EXPERT_DISPLAY:    "The expert's device did not show the video that it received.",
 	wire.FreezeSource_RELAY_LOST:        "Both users were online, but the relay stopped delivering.",
 	wire.FreezeSource_DIRECT_ROUTE_LOST: "Both users were online, but their direct route stopped delivering.",
@@ -73,6 +77,7 @@ var freezeEndTexts = map[wire.FreezeEnd]string{
 	wire.FreezeEnd_RECOVERY_STEP:       "Automatic recovery reconnected the call.",
 	wire.FreezeEnd_FIELD_RESTARTED:     "The technician opened the call again.",
 	wire.FreezeEnd_EXPERT_RETURNED:     "The expert came back.",
+	wire.FreezeEnd_HANDOVER_COMPLETED:  "The picture appeared there.",
 	wire.FreezeEnd_DEVICE_RESUMED:      "The device started again.",
 	wire.FreezeEnd_CALL_ENDED:          "The call ended before the picture returned.",
 	wire.FreezeEnd_EXPERT_LEFT:         "The expert left before the picture returned.",
@@ -81,7 +86,7 @@ var freezeEndTexts = map[wire.FreezeEnd]string{
 // ConvertFreeze returns the JSON form of a freeze of the registry.
 func ConvertFreeze(freeze *wire.Freeze) Freeze {
 	converted := Freeze{
-		StartedAt: convertStart(freeze), DurationMs: freeze.DurationMs,
+		ID: freeze.Id, Revision: freeze.Revision, StartedAt: convertStart(freeze), DurationMs: freeze.DurationMs,
 		Cause: FormatEnum(freeze.Cause), Outcome: FreezeRecovered, Estimated: freeze.Estimated,
 		Source: FormatEnum(freeze.Source), EndedBy: FormatEnum(freeze.EndedBy),
 		Explanation: strings.TrimSpace(freezeSourceTexts[freeze.Source] + " " + freezeEndTexts[freeze.EndedBy]),

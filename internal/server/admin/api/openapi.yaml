@@ -36,7 +36,7 @@ paths:
       summary: List or search sessions
       parameters:
         - {name: status, in: query, schema: {type: array, items: {$ref: "#/components/schemas/Status"}}}
-        - {name: search, in: query, description: Part of the ID or of a subject in any case, schema: {type: string}}
+        - {name: search, in: query, description: "Part of the ID, the site or a subject, in any case", schema: {type: string}}
         - {name: subject, in: query, description: The whole subject of either peer, schema: {type: string}}
         - name: min_freeze_ms
           in: query
@@ -137,6 +137,115 @@ paths:
           description: The token
           content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/calls:
+    post:
+      operationId: createCall
+      summary: Create a call unless it exists, and issue a token for each listed participant who is in it
+      description: The topology sfu gives 409 in a deployment without SFUs, and 503 while none is connected. A participant who does not fit gives 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [participants]
+              properties:
+                id: {$ref: "#/components/schemas/CallID"}
+                topology: {$ref: "#/components/schemas/Topology"}
+                region: {type: string, description: The preferred region of the SFU. By default the nearest to the technician}
+                participants: {type: array, minItems: 1, maxItems: 8, items: {$ref: "#/components/schemas/NewParticipant"}}
+                token_lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
+      responses:
+        "200": {$ref: "#/components/responses/Invitations"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listCalls
+      summary: List calls by ID, 100 at a time
+      parameters: [{name: after, in: query, description: The previous page's next, schema: {type: string}}]
+      responses:
+        "200":
+          description: One page
+          content: {application/json: {schema: {$ref: "#/components/schemas/CallPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}:
+    parameters: [{$ref: "#/components/parameters/CallID"}]
+    get:
+      operationId: inspectCall
+      summary: Read a call and the status of each participant's session
+      responses:
+        "200": {$ref: "#/components/responses/Call"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endCall
+      summary: End the session of every participant
+      responses:
+        "200": {$ref: "#/components/responses/Call"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}/participants:
+    parameters: [{$ref: "#/components/parameters/CallID"}]
+    post:
+      operationId: addParticipant
+      summary: Add a participant unless the call has their ID, and issue their token
+      description: A third person in a direct call, a ninth in any call, a second technician and the ID of one who has left give 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - {$ref: "#/components/schemas/NewParticipant"}
+                - {type: object, properties: {token_lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Invitations"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}/participants/{participant}:
+    parameters:
+      - {$ref: "#/components/parameters/CallID"}
+      - {name: participant, in: path, required: true, schema: {$ref: "#/components/schemas/ParticipantID"}}
+    delete:
+      operationId: removeParticipant
+      summary: End a participant's session. That ends a direct call
+      responses:
+        "200": {$ref: "#/components/responses/Call"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}/files:
+    parameters: [{$ref: "#/components/parameters/CallID"}]
+    get:
+      operationId: listFiles
+      summary: List the stored files of every call that has had this ID, sorted by their IDs
+      parameters:
+        - {name: after, in: query, description: The previous page's next, schema: {type: string}}
+      responses:
+        "200":
+          description: Up to 500 files
+          content: {application/json: {schema: {$ref: "#/components/schemas/FilePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteFiles
+      summary: Delete all of those files
+      responses:
+        "200": {$ref: "#/components/responses/FileDeletion"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}/files/{file}:
+    parameters:
+      - {$ref: "#/components/parameters/CallID"}
+      - {name: file, in: path, required: true, schema: {$ref: "#/components/schemas/FileID"}}
+    get:
+      operationId: downloadFile
+      summary: Read a stored file, or one range of it
+      parameters:
+        - {name: Range, in: header, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/FileContent"}
+        "206": {$ref: "#/components/responses/FileContent"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteFile
+      summary: Delete a stored file
+      responses:
+        "200": {$ref: "#/components/responses/FileDeletion"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
       operationId: inspectCluster
@@ -149,12 +258,12 @@ paths:
   /v1/freezes:
     get:
       operationId: summarizeFreezes
-      summary: Sum the recently recorded freezes by minute, region, relay, site and source
+      summary: Sum the recent freezes by minute, region, relay, site, source and session
       parameters:
         - {name: minutes, in: query, schema: {type: integer, minimum: 1, maximum: 60, default: 60}}
       responses:
         "200":
-          description: The freezes that started in that period, from the memory of each node
+          description: The stored and open freezes that overlap that period
           content: {application/json: {schema: {$ref: "#/components/schemas/FreezeSummary"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster/history:
@@ -235,13 +344,40 @@ paths:
       responses:
         "202": {description: The relay has confirmed the request}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/sfus/{id}/drain:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: startSFUDrain
+      summary: Move all calls off an SFU. A restart of the SFU ends the drain
+      responses:
+        "202": {description: The SFU has confirmed the request}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelSFUDrain
+      summary: Let a draining SFU take calls again
+      responses:
+        "202": {description: The SFU has confirmed the request}
+        default: {$ref: "#/components/responses/Error"}
 
 components:
   securitySchemes:
     apiKey: {type: http, scheme: bearer, description: A read-only key permits GET requests only}
   parameters:
     SessionID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/SessionID"}}
+    CallID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/CallID"}}
   responses:
+    FileContent:
+      description: The content. The ETag is the file's SHA-256
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+    FileDeletion:
+      description: The files have been deleted
+      content: {application/json: {schema: {$ref: "#/components/schemas/FileDeletion"}}}
+    Call:
+      description: The call
+      content: {application/json: {schema: {$ref: "#/components/schemas/CallRecord"}}}
+    Invitations:
+      description: The call and the tokens
+      content: {application/json: {schema: {$ref: "#/components/schemas/Invitations"}}}
     Session:
       description: The session
       content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
@@ -273,6 +409,7 @@ components:
         - capture_stalled
         - path_switch
         - peer_absent
+        - connection_closed
         - admission_queued
         - registry_unavailable
         - storage_backpressure
@@ -298,6 +435,10 @@ components:
         - audio_dropped
         - relay_unavailable
         - speaker_stalled
+        - publisher_stalled
+        - viewers_stalled
+        - uploads_pending
+        - leg_idle
     Evidence:
       type: string
       description: The observation that justified a step, and any step skipped before it
@@ -337,6 +478,7 @@ components:
         epoch: {type: integer, format: int64, description: 0 until the first join is admitted}
         step: {$ref: "#/components/schemas/Step"}
         path_kind: {$ref: "#/components/schemas/PathKind"}
+        capture_unverified: {type: boolean, description: Whether the field peer's camera may hang while the status stays healthy}
         created_at: {type: string, format: date-time}
         field_subject: {$ref: "#/components/schemas/Subject"}
         expert_subject: {$ref: "#/components/schemas/Subject"}
@@ -348,29 +490,59 @@ components:
     FreezeSummary:
       type: object
       description: Each list of groups has the 50 with the most frozen time, worst first
-      required: [minutes, regions, relays, sites, sources, missing_node_count]
+      required:
+        [minutes, total, regions, relays, sites, sources, worst_calls, complete, missing_shard_count, missing_node_count,
+         truncated_session_count, groups_truncated]
       properties:
         minutes: {type: array, items: {$ref: "#/components/schemas/FreezeMinute"}}
+        total: {$ref: "#/components/schemas/FreezeFigures"}
         regions: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
         relays: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
         sites: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
         sources: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
-        missing_node_count: {type: integer, description: Signaling nodes whose freezes are not included}
+        worst_calls:
+          type: array
+          description: The 10 sessions with the most frozen time in the period, and the 10 with the longest freezes
+          items: {$ref: "#/components/schemas/FrozenCall"}
+        complete: {type: boolean, description: False if any of the following fields is set}
+        missing_shard_count: {type: integer, description: "Shards without a leader, or whose leader did not answer or is of an earlier release"}
+        missing_node_count: {type: integer, description: "The leaders of those shards, and one for all that have none"}
+        complete_since:
+          type: string
+          format: date-time
+          description: Set if the deletion of ended sessions, or a restore, may have removed earlier freezes of the period
+        truncated_session_count: {type: integer, format: int64, description: Sessions that have had more freezes in the period than the 64 that they keep}
+        groups_truncated: {type: boolean, description: "A shard had over 2,048 groups of one kind, so the figures of a group are lower bounds"}
     FreezeMinute:
       type: object
       required: [time, regions]
       properties:
         time: {type: string, format: date-time}
         regions: {type: array, items: {$ref: "#/components/schemas/FreezeGroup"}}
-    FreezeGroup:
+    FreezeFigures:
       type: object
-      required: [name, count, frozen_ms, longest_ms, longest_session_id]
+      required: [count, open_count, approximate_count, frozen_ms, longest_ms]
       properties:
-        name: {type: string, description: Empty for the freezes without one}
         count: {type: integer, format: int64}
+        open_count: {type: integer, format: int64, description: "Those in progress, which count with their duration so far"}
+        approximate_count: {type: integer, format: int64, description: Those whose start or end was not observed}
         frozen_ms: {type: integer, format: int64}
         longest_ms: {type: integer, format: int64}
-        longest_session_id: {$ref: "#/components/schemas/SessionID"}
+    FreezeGroup:
+      allOf:
+        - $ref: "#/components/schemas/FreezeFigures"
+        - type: object
+          required: [name, longest_session_id]
+          properties:
+            name: {type: string, description: Empty for the freezes without one}
+            longest_session_id: {$ref: "#/components/schemas/SessionID"}
+    FrozenCall:
+      allOf:
+        - $ref: "#/components/schemas/FreezeFigures"
+        - type: object
+          required: [session]
+          properties:
+            session: {$ref: "#/components/schemas/SessionSummary"}
     SessionPage:
       type: object
       required: [sessions]
@@ -397,7 +569,7 @@ components:
         protobuf: {type: string, format: byte, description: A galewright.registry.v1.Session}
     Peer:
       type: object
-      description: status and reason are the peer's own report, absent once its lease has expired
+      description: status and reason are the peer's own report, absent once its lease has expired, the peer is unreachable or the session has ended
       required: [role, reachable, generation, video_paused, muted]
       properties:
         role: {$ref: "#/components/schemas/Role"}
@@ -461,7 +633,7 @@ components:
         absences: {type: array, items: {$ref: "#/components/schemas/Absence"}}
     Absence:
       type: object
-      description: Over 15 s in which no program of the expert ran. It is no freeze, and is listed once the expert has a picture again
+      description: Over 15 s in which no program of the expert ran. It is no freeze, and is listed once the expert returns or the session ends
       required: [started_at, duration_ms]
       properties:
         started_at: {type: string, format: date-time}
@@ -472,16 +644,18 @@ components:
       description: A gap of 1 s or more between the expert's pictures or, without video, a stall of other evidence
       required: [started_at, duration_ms, outcome, estimated]
       properties:
+        id: {type: integer, format: int64, description: The record's number in its session. An open freeze and a record from before registry format 5 have none}
+        revision: {type: integer, description: How often later observations have changed the record. Only an estimated one can change}
         started_at: {type: string, format: date-time}
         duration_ms: {type: integer, format: int64}
         cause: {$ref: "#/components/schemas/Reason"}
         source:
           type: string
           description: What went away
-          enum: [field_offline, field_camera, expert_offline, expert_away, expert_display, relay_lost, direct_route_lost, poor_link]
+          enum: [field_offline, field_camera, expert_offline, expert_away, expert_handover, expert_display, relay_lost, direct_route_lost, poor_link]
         ended_by:
           type: string
-          enum: [connection_returned, other_route, recovery_step, field_restarted, expert_returned, device_resumed, call_ended, expert_left]
+          enum: [connection_returned, other_route, recovery_step, field_restarted, expert_returned, handover_completed, device_resumed, call_ended, expert_left]
         explanation: {type: string, description: source and ended_by as English sentences}
         outcome:
           type: string
@@ -538,6 +712,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/SignalingNode"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        sfus: {type: array, items: {$ref: "#/components/schemas/SFU"}}
         region_problems:
           type: array
           items: {type: string}
@@ -560,6 +735,7 @@ components:
             reachable: {type: boolean, description: "Whether the node answered within 750 ms, or 2 s among regions"}
             ready: {type: boolean, description: Whether its /readyz succeeds}
             not_ready_cause: {type: string}
+            degraded: {type: boolean, description: "Peers find the node lossy or slow, so it sends them to the others"}
             outdated: {type: boolean, description: Whether its release lacks a registry format that the answering node has}
             draining: {type: boolean}
             duplicated: {type: boolean, description: Whether two running nodes use this ID}
@@ -590,6 +766,8 @@ components:
         region: {type: string}
         zone: {type: string}
         state: {type: string, enum: [up, suspect, draining, down]}
+        degraded: {type: boolean, description: "With the state suspect: peers find the relay lossy or slow, so its calls are moved"}
+        complaint_count: {type: integer, description: Sessions that have found it lossy or slow in the last 10 s}
         duplicate_address: {type: string, description: The host of a second relay that is refused for having this ID}
         egress_bps: {type: integer, format: int64, description: Bits per second}
         egress_limit_bps: {type: integer, format: int64}
@@ -611,6 +789,107 @@ components:
         sessions: {type: object, additionalProperties: {type: integer}, description: Sessions by status}
         admission_queue: {type: object, additionalProperties: {type: integer}, description: Queued sessions by class}
         admission_rate: {type: number, description: Admissions per second since the previous sample}
+    CallID: {type: string, maxLength: 64, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]*$"}
+    ParticipantID: {type: string, maxLength: 32, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]*$"}
+    Topology: {type: string, enum: [direct, auto, sfu], default: direct, description: "direct has two people, and sfu up to eight. auto is sfu, but direct while two are present; without SFUs it becomes direct"}
+    NewParticipant:
+      type: object
+      required: [name, role]
+      properties:
+        id: {$ref: "#/components/schemas/ParticipantID"}
+        name: {type: string, minLength: 1, maxLength: 64, description: At most 64 bytes without control characters}
+        role: {$ref: "#/components/schemas/Role"}
+        site: {$ref: "#/components/schemas/Site"}
+    Participant:
+      type: object
+      required: [id, name, role, session_id]
+      properties:
+        id: {$ref: "#/components/schemas/ParticipantID"}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        session_id: {$ref: "#/components/schemas/SessionID"}
+        standby_session_id: {$ref: "#/components/schemas/SessionID"}
+        direct_session_id: {$ref: "#/components/schemas/SessionID"}
+        joined_at: {type: string, format: date-time}
+        left_at: {type: string, format: date-time}
+        uploading: {type: boolean, description: Whether the participant has left and their files are still being stored}
+        status: {$ref: "#/components/schemas/Status"}
+        reason: {$ref: "#/components/schemas/Reason"}
+    CallRecord:
+      type: object
+      required: [id, topology, end_to_end_encrypted, ended, created_at, participants]
+      properties:
+        id: {$ref: "#/components/schemas/CallID"}
+        topology: {$ref: "#/components/schemas/Topology"}
+        end_to_end_encrypted: {type: boolean, description: "Whether the video, speech and messages are at present. The files are only with the topology direct"}
+        ended: {type: boolean, description: Whether every participant has left}
+        created_at: {type: string, format: date-time}
+        region: {type: string}
+        sfu: {type: string, description: "The ID of the SFU, once a participant has joined"}
+        standby_sfu: {type: string, description: "The ID of the SFU that takes over if that one fails"}
+        participants: {type: array, items: {$ref: "#/components/schemas/Participant"}, description: One who has left is listed until their session is deleted}
+    CallPage:
+      type: object
+      required: [calls]
+      properties:
+        calls: {type: array, items: {$ref: "#/components/schemas/CallRecord"}}
+        next: {type: string, description: Absent on the last page}
+    Invitations:
+      type: object
+      required: [call, tokens, urls, regional_urls]
+      properties:
+        call: {$ref: "#/components/schemas/CallRecord"}
+        tokens: {type: object, additionalProperties: {$ref: "#/components/schemas/Token"}, description: By the ID of the participant}
+        urls: {type: array, items: {type: string}}
+        regional_urls: {type: array, items: {type: string}}
+    SFU:
+      type: object
+      required: [id, state, call_count, leg_count, max_leg_count]
+      properties:
+        id: {type: string}
+        region: {type: string}
+        state: {type: string, enum: [up, draining, down]}
+        call_count: {type: integer}
+        leg_count: {type: integer}
+        max_leg_count: {type: integer}
+    FileID: {type: string, pattern: "^[0-9a-f]{16}$"}
+    Entry:
+      type: object
+      description: A stored file
+      required: [id, kind, call_id, name, size, sha256, sender, session_id, stored_at, key]
+      properties:
+        id: {$ref: "#/components/schemas/FileID"}
+        kind: {type: string, description: file for one that a participant has sent. Other kinds may follow}
+        call_id: {$ref: "#/components/schemas/CallID"}
+        name: {type: string, description: The safe name}
+        directory: {type: string, description: A relative path of safe names}
+        original_name: {type: string, description: The sender's path if it differs. Untrusted text}
+        mime_type: {type: string, description: As the sender states it}
+        metadata: {type: string, format: byte}
+        size: {type: integer, format: int64}
+        sha256: {type: string}
+        sender: {$ref: "#/components/schemas/Sender"}
+        session_id: {$ref: "#/components/schemas/SessionID"}
+        stored_at: {type: string, format: date-time}
+        key: {type: string, description: The key of the content below the storage's prefix}
+    Sender:
+      type: object
+      required: [id, name, role]
+      properties:
+        id: {$ref: "#/components/schemas/ParticipantID"}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+    FilePage:
+      type: object
+      required: [files]
+      properties:
+        files: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+        next: {type: string, description: Absent on the last page}
+    FileDeletion:
+      type: object
+      required: [deleted_count]
+      properties:
+        deleted_count: {type: integer}
     Event:
       type: object
       required: [id, type, timestamp, data]
@@ -618,8 +897,9 @@ components:
         id: {type: string, description: Equal in every delivery of the event}
         type:
           type: string
-          enum: [session.degraded, session.recovered, session.ended, freeze.recorded,
-            transfer.offered, transfer.completed, transfer.failed, transfer.cancelled]
+          enum: [session.degraded, session.recovered, session.restored, session.ended, freeze.recorded, freeze.revised, freeze.withdrawn,
+            transfer.offered, transfer.completed, transfer.failed, transfer.cancelled, participant.joined, participant.left, call.ended,
+            file.stored]
         timestamp: {type: string, format: date-time}
         data: {$ref: "#/components/schemas/EventData"}
     EventData:
@@ -630,5 +910,9 @@ components:
         sequence: {type: integer, format: int64, description: "Rises, with gaps, in the order of one session's events"}
         epoch: {type: integer, format: int64}
         reason: {$ref: "#/components/schemas/Reason"}
+        call_id: {$ref: "#/components/schemas/CallID"}
+        participant: {$ref: "#/components/schemas/Participant"}
+        file_id: {$ref: "#/components/schemas/FileID"}
+        degraded: {type: boolean, description: "With session.restored: whether the restored session counts as degraded"}
         transfer: {$ref: "#/components/schemas/Transfer"}
         freeze: {$ref: "#/components/schemas/Freeze"}

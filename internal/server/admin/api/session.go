@@ -28,6 +28,9 @@ type SessionSummary struct {
 	FrozenMs        uint64 `json:"frozen_ms"`
 	LongestFreezeMs uint32 `json:"longest_freeze_ms"`
 	LatestFreeze    Freeze `json:"latest_freeze,omitzero"`
+
+	// CaptureUnverified is true if the field peer's camera may hang unnoticed.
+	CaptureUnverified bool `json:"capture_unverified,omitempty"`
 }
 
 // SessionPage is one page of sessions.
@@ -213,4 +216,11 @@ type EventData struct {
 	Reason    string    `json:"reason,omitempty"`
 	Transfer  *Transfer `json:"transfer,omitempty"`
 	Freeze    Freeze    `json:"freeze,omitzero"`
+	// Degraded is the restored status in the event "session.restored".
+	Degraded *bool `json:"degraded,omitempty"`
+	// CallID is set if the session belongs to a call, and Participant in the events of a participant.
+	CallID      string       `json:"call_id,omitempty"`
+	Participant *Participant `json:"participant,omitempty"`
+	// FileID is set in the event "file.stored".
+	FileID string `json:"file_id,omitempty"`
 }

@@ -157,7 +157,7 @@ func WriteCluster(output io.Writer, cluster api.Cluster) error {
 		for _, node := range cluster.Nodes {
 			t.addRow(
 				node.ID, node.Address, node.Zone, node.Reachable, node.Leaving, node.LeaderCount, node.ReplicaCount,
-				node.SocketCount, node.Ready, node.Draining, node.Duplicated, node.Region, node.Outdated, node.NotReadyCause,
+				node.SocketCount, node.Ready, node.Draining, node.Duplicated, node.Region, node.Outdated, describeNodeFault(node),
 			)
 		}
 		t.addHeader("SHARD LEADER TERM VOTERS LEARNERS SESSIONS")
@@ -174,6 +174,7 @@ func WriteCluster(output io.Writer, cluster api.Cluster) error {
 				formatBitrate(relay.EgressBps), formatBitrate(relay.EgressLimitBps), relay.Zone, relay.DuplicateAddress,
 				relay.Region)
 		}
+		t.addSFUs(cluster.SFUs)
 		if len(cluster.RegionProblems) > 0 {
 			t.addHeader("REGION_PROBLEM")
 		}
@@ -185,4 +186,11 @@ func WriteCluster(output io.Writer, cluster api.Cluster) error {
 
 func formatBitrate(bitsPerSecond int64) string {
 	return humanize.SIWithDigits(float64(bitsPerSecond), 1, "bit/s")
+}
+
+func describeNodeFault(node api.SignalingNode) string {
+	if node.NotReadyCause == "" && node.Degraded {
+		return "peers find the node lossy or slow"
+	}
+	return node.NotReadyCause
 }

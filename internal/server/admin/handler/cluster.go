@@ -75,6 +75,7 @@ func (h *Handler) inspectCluster(request *http.Request) (any, error) {
 		),
 		Shards: fetchConcurrently(request.Context(), timeout, status.Shards, h.fetchShard),
 		Relays: mapSlice(h.config.Node.GetRelayPool().ListRelays(), api.ConvertRelay),
+		SFUs:   h.listSFUs(),
 
 		RegionProblems: h.config.Node.ListRegionProblems(),
 	}, nil
@@ -91,6 +92,7 @@ func convertNode(member replication.Member, status replication.Status, stats *si
 		SocketCount: stats.GetGateway().GetOpenSockets(),
 		Ready:       stats.GetIsReady(),
 		Draining:    stats.GetIsDraining(),
+		Degraded:    stats.GetGateway().GetIsDegraded(),
 		Duplicated:  slices.Contains(status.Duplicates, member.ID),
 	}
 	node.NotReadyCause, node.Outdated = stats.GetNotReadyCause(), slices.Contains(status.Outdated, member.ID)
@@ -219,14 +221,14 @@ func (h *Handler) markDownRelays(session api.Session) api.Session {
 
 // chooseSessionID returns the ID of the session that request creates.
 func (h *Handler) chooseSessionID(request api.CreateSessionRequest) (string, error) {
-	if request.Region == "" {
-		return cmp.Or(request.ID, api.GenerateSessionID()), nil
+	if request.Region == "" && request.ID != "" {
+		return request.ID, nil
 	}
 	if request.ID != "" {
 		return "", api.NewError(api.CodeInvalidArgument, "id and region exclude each other: the ID decides the shard")
 	}
 	id, isKnown := h.config.Node.ChooseSessionID(strings.ToLower(request.Region), api.GenerateSessionID)
-	if !isKnown {
+	if !isKnown && request.Region != "" {
 		return "", api.NewError(api.CodeInvalidArgument, "no signaling node is in the region %q", request.Region)
 	}
 	return id, nil

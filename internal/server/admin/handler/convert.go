@@ -26,6 +26,8 @@ func convertSummary(summary *signaling.SessionSummary) api.SessionSummary {
 		FreezeCount:     summary.FreezeCount,
 		FrozenMs:        summary.FrozenMs,
 		LongestFreezeMs: summary.LongestFreezeMs,
+
+		CaptureUnverified: summary.IsCaptureUnverified,
 	}
 	if summary.LatestFreeze != nil {
 		converted.LatestFreeze = api.ConvertFreeze(summary.LatestFreeze)

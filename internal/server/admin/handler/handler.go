@@ -14,6 +14,7 @@ import (
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/server/replication"
+	sfupool "github.com/galewright/galewright/internal/server/sfu/pool"
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -43,7 +44,7 @@ type Handler struct {
 	requestSlots chan struct{}
 }
 
-// operation returns a response body, an emptyResponse or an error.
+// operation returns a response body, an emptyResponse, an http.Handler that takes the request over, or an error.
 type operation func(*Handler, *http.Request) (any, error)
 
 // emptyResponse is the HTTP status of a response without a body.
@@ -59,6 +60,18 @@ var routes = map[string]operation{
 	"GET /v1/sessions/{id}/transfers":      (*Handler).listTransfers,
 	"GET /v1/sessions/{id}/record":         (*Handler).readRecord,
 	"POST /v1/sessions/{id}/tokens":        (*Handler).createToken,
+	"POST /v1/calls":                       (*Handler).createCall,
+	"GET /v1/calls":                        (*Handler).listCalls,
+	"GET /v1/calls/{id}":                   (*Handler).inspectCall,
+	"DELETE /v1/calls/{id}":                (*Handler).endCall,
+	"POST /v1/calls/{id}/participants":     (*Handler).addParticipant,
+	removalRoute:                           (*Handler).removeParticipant,
+	"PUT /v1/cluster/sfus/{id}/drain":      (*Handler).setSFUDraining,
+	"DELETE /v1/cluster/sfus/{id}/drain":   (*Handler).setSFUDraining,
+	"GET /v1/calls/{id}/files":             (*Handler).delegateToFiles,
+	"DELETE /v1/calls/{id}/files":          (*Handler).delegateToFiles,
+	"GET /v1/calls/{id}/files/{file}":      (*Handler).delegateToFiles,
+	"DELETE /v1/calls/{id}/files/{file}":   (*Handler).delegateToFiles,
 	"GET /v1/freezes":                      (*Handler).summarizeFreezes,
 	"GET /v1/cluster":                      (*Handler).inspectCluster,
 	"GET /v1/cluster/history":              (*Handler).listSamples,
@@ -114,6 +127,10 @@ func (h *Handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	}
 	request.Body = http.MaxBytesReader(writer, request.Body, bodyLimit)
 	body, err := operation(h, request.WithContext(ctx))
+	if delegate, isDelegated := body.(http.Handler); isDelegated {
+		delegate.ServeHTTP(writer, request)
+		return
+	}
 	if request.Method != http.MethodGet {
 		h.config.Logger.Info(
 			"API request", "method", request.Method, "path", request.URL.Path, "remote", request.RemoteAddr, "error",
@@ -140,10 +157,11 @@ func classifyError(err error) *api.Error {
 		errors.Is(err, token.ErrSessionID),
 		errors.Is(err, token.ErrRole):
 		code = api.CodeInvalidArgument
-	case errors.Is(err, signaling.ErrSessionNotFound):
+	case errors.Is(err, signaling.ErrSessionNotFound), errors.Is(err, signaling.ErrCallNotFound):
 		code = api.CodeNotFound
 	case errors.Is(err, signaling.ErrSessionEnded), errors.Is(err, replication.ErrInvalidMembership),
-		errors.Is(err, pool.ErrRelayUnavailable), errors.Is(err, signaling.ErrRestoreRejected):
+		errors.Is(err, pool.ErrRelayUnavailable), errors.Is(err, signaling.ErrRestoreRejected),
+		errors.Is(err, signaling.ErrCallRefused), errors.Is(err, sfupool.ErrSFUUnavailable):
 		code = api.CodeConflict
 	}
 	return &api.Error{Code: code, Message: err.Error()}

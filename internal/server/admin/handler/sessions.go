@@ -78,7 +78,7 @@ func (h *Handler) issueToken(ctx context.Context, claims token.Claims, requested
 		return api.Token{}, err
 	}
 	now, lifetime := clusterTime.UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
-	claims.IssuedAt, claims.ExpiresAt = now, now.Add(lifetime)
+	claims.IssuedAt, claims.ExpiresAt, claims.IsFromCluster = now, now.Add(lifetime), true
 	issued, err := h.config.TokenKeys.SignClaims(claims)
 	return api.Token{Token: issued, ExpiresAt: now.Add(lifetime)}, err
 }

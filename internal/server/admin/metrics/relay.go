@@ -24,6 +24,9 @@ func NewRelayCollector(server *relay.Server, egressLimit int64) Collector {
 			"relay_authentication_failures_total", "Requests with wrong, stale or unreserved credentials.",
 			stats.AuthenticationFailures,
 		)
+		w.WriteGauge("relay_ticket_meetings", "Calls that use the rendezvous.", float64(stats.Tickets.MeetingCount))
+		w.WriteCounter("relay_ticket_paths_total", "Paths opened from the relay's share of the admission budget.", stats.Tickets.GrantCount)
+		w.WriteCounter("relay_ticket_refusals_total", "Requests with a forged, expired or revoked ticket.", stats.Tickets.RefusalCount)
 		w.WriteCounter("relay_migrations_total", "Sources permitted by a connectivity check.", stats.Migrations)
 		for cause, count := range map[string]uint64{
 			"egress_limit": stats.DroppedByEgressLimit, "rate_cap": stats.DroppedByRateCap,

@@ -25,6 +25,7 @@ func NewSignalingCollector(node *signaling.Node) Collector {
 			float64(node.CountForwardedLinks()))
 		w.WriteBool("signaling_draining", "Whether an operator has drained this node.", stats.IsDraining)
 		w.writeRegions(node)
+		w.writeSFUPool(node.GetSFUPool())
 		w.writeRelayStates(node.GetRelayPool().ListRelays())
 	}
 }
@@ -72,6 +73,7 @@ func (w Writer) writeFreezes(outcome string, histogram *nodewire.FreezeHistogram
 
 func (w Writer) writeGatewayStats(stats *nodewire.GatewayStats) {
 	w.WriteGauge("gateway_sockets", "Open WebSockets of peers.", float64(stats.OpenSockets))
+	w.WriteBool("gateway_degraded", "Whether this node sends its peers to the others, because they find it lossy or slow.", stats.IsDegraded)
 	w.WriteBool("gateway_shedding", "Whether this node refuses new sessions because of overload.", stats.IsShedding)
 	w.WriteCounter("gateway_resumes_total", "Accepted hellos.", stats.Resumes)
 	w.WriteCounter("gateway_messages_total", "Messages received from peers.", stats.ReceivedMessages)
@@ -134,13 +136,18 @@ func (w Writer) writeReplicationStatus(status replication.Status) {
 
 func (w Writer) writeRelayStates(relays []pool.Status) {
 	stateCounts := map[string]float64{api.RelayUp: 0, api.RelaySuspect: 0, api.RelayDraining: 0, api.RelayDown: 0}
-	duplicateCount := 0.0
+	duplicateCount, degradedCount, complaintCount := 0.0, 0.0, 0.0
 	for _, status := range relays {
+		if complaintCount += float64(status.ComplaintCount); status.Degraded {
+			degradedCount++
+		}
 		if status.DuplicateAddress != "" {
 			duplicateCount++
 		}
 		stateCounts[api.ConvertRelay(status).State]++
 	}
+	w.WriteGauge("pool_degraded_relays", "Suspect relays that are out of use because peers find them lossy or slow.", degradedCount)
+	w.WriteGauge("pool_complaints", "Sessions that have found a relay lossy or slow in the last 10 s.", complaintCount)
 	w.WriteGauge("pool_duplicate_ids", "Relays whose ID a second running relay uses.", duplicateCount)
 	for state, count := range stateCounts {
 		w.WriteGauge("pool_relays", "Relays that this node knows.", count, "state", state)

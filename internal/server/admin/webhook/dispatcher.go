@@ -3,6 +3,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -30,8 +31,6 @@ const (
 	// restart, to maxRetryInterval, which bounds the delay after a long outage.
 	minRetryInterval = time.Second
 	maxRetryInterval = 5 * time.Minute
-	// deliveryTimeout is how long one leader retries an event. It outlasts a weekend.
-	deliveryTimeout = 72 * time.Hour
 	// maxConcurrentRequestCount is the limit per node.
 	maxConcurrentRequestCount = 32
 	// failureLogInterval keeps an endpoint's outage from flooding the log.
@@ -67,7 +66,9 @@ type Dispatcher struct {
 	inFlightCount int
 	failureLog    rate.Sometimes
 
-	pendingCount, evictedCount, successCount, failureCount, expiredCount atomic.Uint64
+	pendingCount, evictedCount, successCount, failureCount atomic.Uint64
+	// maxLoad is that of the fullest outbox in the last poll, or nil.
+	maxLoad atomic.Pointer[float64]
 }
 
 type eventKey struct {
@@ -78,10 +79,12 @@ type eventKey struct {
 // delivery is this node's progress with one event. A new leader starts again.
 type delivery struct {
 	event *registry.Event
+	// size is that of the encoded event.
+	size int
 	// isFinished means that only the acknowledgement remains.
 	isInFlight, isFinished bool
 	retryInterval          time.Duration
-	retryAt, expiresAt     time.Time
+	retryAt                time.Time
 	// listedAt is the last poll that found the event in an outbox.
 	listedAt time.Time
 }
@@ -138,36 +141,33 @@ func (d *Dispatcher) pollOutboxes(ctx context.Context) {
 	if err != nil {
 		return // The node is overloaded or closing, and the next poll repeats the call.
 	}
-	now := time.Now()
+	now, maxLoad := time.Now(), 0.0
 	d.due = nil
 	for shard, outbox := range outboxes {
-		d.scheduleEvents(shard, outbox.Events, now)
+		maxLoad = max(maxLoad, registry.GetOutboxLoad(len(outbox.Events), d.scheduleEvents(shard, outbox.Events, now)))
 		if previous := d.outboxes[shard]; previous != nil && outbox.EvictedCount > previous.EvictedCount {
 			d.evictedCount.Add(outbox.EvictedCount - previous.EvictedCount)
 		}
 	}
 	d.outboxes = outboxes
+	d.maxLoad.Store(&maxLoad)
 	maps.DeleteFunc(d.deliveries, func(_ eventKey, current *delivery) bool { return !current.listedAt.Equal(now) })
 	// The longest overdue go first, so that neither a shard nor a failing event starves the others.
 	slices.SortStableFunc(d.due, func(a, b *delivery) int { return a.retryAt.Compare(b.retryAt) })
 	d.pendingCount.Store(uint64(len(d.deliveries)))
 }
 
-func (d *Dispatcher) scheduleEvents(shard replication.ShardID, events []*registry.Event, now time.Time) {
+// scheduleEvents returns the encoded size of events.
+func (d *Dispatcher) scheduleEvents(shard replication.ShardID, events []*registry.Event, now time.Time) (size int) {
 	var finishedSequences []uint64
 	for _, event := range events {
 		key := eventKey{shard, event.Sequence}
 		current := d.deliveries[key]
 		if current == nil {
-			current = &delivery{
-				event:         event,
-				retryInterval: minRetryInterval,
-				retryAt:       now,
-				expiresAt:     now.Add(deliveryTimeout),
-			}
+			current = &delivery{event: event, size: event.SizeVT(), retryInterval: minRetryInterval, retryAt: now}
 			d.deliveries[key] = current
 		}
-		current.listedAt = now
+		current.listedAt, size = now, size+current.size
 		if current.isFinished {
 			finishedSequences = append(finishedSequences, event.Sequence)
 		} else if !current.isInFlight && !now.Before(current.retryAt) {
@@ -177,6 +177,7 @@ func (d *Dispatcher) scheduleEvents(shard replication.ShardID, events []*registr
 	if len(finishedSequences) > 0 {
 		d.config.Source.AcknowledgeEvents(shard, finishedSequences)
 	}
+	return size
 }
 
 func (d *Dispatcher) handleResult(result requestResult) {
@@ -189,23 +190,11 @@ func (d *Dispatcher) handleResult(result requestResult) {
 		return
 	}
 	d.failureCount.Add(1)
-	attributes := []any{
-		"session",
-		current.event.SessionId,
-		"epoch",
-		current.event.Epoch,
-		"sequence",
-		current.event.Sequence,
-		"error",
-		result.err,
-	}
-	if now.After(current.expiresAt) {
-		d.expiredCount.Add(1)
-		current.isFinished = true
-		d.config.Logger.Error("webhook event expired undelivered", attributes...)
-		return
-	}
-	d.failureLog.Do(func() { d.config.Logger.Warn("webhook request failed", attributes...) })
+	d.failureLog.Do(func() {
+		event := current.event
+		d.config.Logger.Warn("webhook request failed",
+			"session", event.SessionId, "epoch", event.Epoch, "sequence", event.Sequence, "error", result.err)
+	})
 	current.retryAt = now.Add(current.retryInterval - rand.N(current.retryInterval/2))
 	current.retryInterval = min(2*current.retryInterval, maxRetryInterval)
 }
@@ -217,11 +206,12 @@ func (d *Dispatcher) WriteMetrics(w metrics.Writer) {
 		float64(d.pendingCount.Load()),
 	)
 	w.WriteCounter(
-		"webhook_evicted_events_total", "Events deleted undelivered because their outbox was full.",
+		"webhook_evicted_events_total", "Events deleted undelivered from a full outbox, which happens only before registry format 5.",
 		d.evictedCount.Load(),
 	)
-	w.WriteCounter(
-		"webhook_expired_events_total", "Events deleted undelivered after the delivery timeout.", d.expiredCount.Load(),
+	w.WriteGauge(
+		"webhook_outbox_fill_ratio", "Load of the fullest outbox that this node leads. From 0.75, its shard refuses new sessions.",
+		*cmp.Or(d.maxLoad.Load(), new(float64)),
 	)
 	for result, count := range map[string]uint64{"success": d.successCount.Load(), "failure": d.failureCount.Load()} {
 		w.WriteCounter("webhook_requests_total", "Webhook requests.", count, "result", result)

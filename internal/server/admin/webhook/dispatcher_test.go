@@ -28,6 +28,7 @@ type fixture struct {
 	mutex        sync.Mutex
 	outbox       registry.Outbox
 	isDeposed    bool
+	pollDelay    time.Duration
 	requestTimes map[uint64][]time.Time
 }
 
@@ -52,6 +53,10 @@ func startFixture(t *testing.T, eventCount uint64, getStatus func(sequence uint6
 }
 
 func (f *fixture) ListOutboxes(context.Context) (map[replication.ShardID]*registry.Outbox, error) {
+	f.mutex.Lock()
+	delay := f.pollDelay
+	f.mutex.Unlock()
+	time.Sleep(delay)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isDeposed {
@@ -92,7 +97,7 @@ func (f *fixture) runAfter(duration time.Duration, action func()) {
 	action()
 }
 
-func TestFailingEventBacksOffAndExpiresWithoutDelayingOthers(t *testing.T) {
+func TestFailingEventBacksOffWithoutDelayingOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, 1000, func(sequence uint64) int {
 			if sequence == 1 {
@@ -100,20 +105,35 @@ func TestFailingEventBacksOffAndExpiresWithoutDelayingOthers(t *testing.T) {
 			}
 			return http.StatusNoContent
 		})
-		f.runAfter(2*pollInterval, func() {
-			require.Len(t, f.outbox.Events, 1)
-			// Polling for the whole deliveryTimeout would take seconds of real time.
-			f.deliveries[eventKey{0, 1}].expiresAt = time.Now().Add(time.Hour)
-		})
-		f.runAfter(time.Hour, func() { require.Len(t, f.outbox.Events, 1) })
-		f.runAfter(maxRetryInterval+time.Second, func() {
-			require.Empty(t, f.outbox.Events)
-			require.Equal(t, []uint64{999, 1}, []uint64{f.successCount.Load(), f.expiredCount.Load()})
+		f.runAfter(2*pollInterval, func() { require.Len(t, f.outbox.Events, 1) })
+		f.runAfter(time.Hour, func() {
+			require.EqualValues(t, 999, f.successCount.Load())
+			require.InDelta(t, 1.0/registry.MaxOutboxLength, *f.maxLoad.Load(), 1e-9)
 			times, interval := f.requestTimes[1], minRetryInterval
 			for index, previous := range times[:len(times)-1] {
 				require.WithinRange(t, times[index+1], previous.Add(interval/2), previous.Add(interval+pollInterval))
 				interval = min(2*interval, maxRetryInterval)
 			}
+		})
+	})
+}
+
+func TestEventIsDeliveredAfterAnOutageOfFourDays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage = 96 * time.Hour
+		repairedAt := time.Now().Add(outage)
+		f := startFixture(t, 1, func(uint64) int {
+			if time.Now().Before(repairedAt) {
+				return http.StatusBadGateway
+			}
+			return http.StatusNoContent
+		})
+		// A poll every pollInterval for the whole outage would take seconds of real time.
+		f.runAfter(0, func() { f.pollDelay = time.Minute })
+		f.runAfter(outage-time.Hour, func() { f.pollDelay = 0 })
+		f.runAfter(time.Hour+2*maxRetryInterval, func() {
+			require.Empty(t, f.outbox.Events)
+			require.EqualValues(t, 1, f.successCount.Load())
 		})
 	})
 }

@@ -18,7 +18,9 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/catalog"
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -79,6 +81,7 @@ func convertEvent(event *registry.Event) api.Event {
 		Timestamp: time.UnixMilli(event.TimeMs).UTC(),
 		Data: api.EventData{
 			SessionID: event.SessionId,
+			CallID:    event.CallId,
 			Sequence:  event.Sequence,
 			Epoch:     event.Epoch,
 			Reason:    api.FormatEnum(event.Reason),
@@ -91,6 +94,15 @@ func convertEvent(event *registry.Event) api.Event {
 	}
 	if event.Kind == registry.EventKind_TRANSFER_FINISHED {
 		converted.Type = "transfer." + converted.Data.Transfer.State
+	}
+	if event.Kind == registry.EventKind_FILE_STORED {
+		converted.Data.FileID = catalog.DeriveFileID(event.SessionId, wire.TransferID(event.Transfer.Id)).String()
+	}
+	if event.Kind == registry.EventKind_SESSION_RESTORED {
+		converted.Data.Degraded = new(event.IsDegraded)
+	}
+	if event.Participant != nil {
+		converted.Data.Participant = new(api.ConvertParticipant(event.Participant))
 	}
 	if event.Freeze != nil {
 		converted.Data.Freeze = api.ConvertFreeze(event.Freeze)

@@ -24,7 +24,7 @@ var freezeClassBoundsMs = [...]uint32{0, 2000, 5000, 15_000, 60_000}
 
 // Row is what a query needs of one session. It must not change while an index holds it.
 type Row struct {
-	ID, FieldSubject, ExpertSubject string
+	ID, FieldSubject, ExpertSubject, Site string
 	// FreezeStartMs and FreezeMs describe the latest freeze, if HasFreeze.
 	FreezeStartMs int64
 	FreezeMs      uint32

@@ -77,7 +77,7 @@ func (q *Query) matchesRow(row *Row) bool {
 	}
 	containsSearch := func(text string) bool { return strings.Contains(strings.ToLower(text), q.Search) }
 	return q.hasStatus(row.Status) && (q.Search == "" ||
-		containsSearch(row.ID) || containsSearch(row.FieldSubject) || containsSearch(row.ExpertSubject))
+		containsSearch(row.ID) || containsSearch(row.FieldSubject) || containsSearch(row.ExpertSubject) || containsSearch(row.Site))
 }
 
 // SelectPage returns the first rows of all indexes that match query.
@@ -109,18 +109,38 @@ type selection struct {
 	page       Page
 }
 
-func (s *selection) mergePartition(key partitionKey, trees partition) {
-	maxFreezeMs := int64(math.MaxUint32)
-	if key.freezeClass < len(freezeClassBoundsMs) {
-		maxFreezeMs = int64(freezeClassBoundsMs[key.freezeClass]) - 1
+func (k partitionKey) getMaxFreezeMs() int64 {
+	if k.freezeClass < len(freezeClassBoundsMs) {
+		return int64(freezeClassBoundsMs[k.freezeClass]) - 1
 	}
+	return math.MaxUint32
+}
+
+// buildStartBound returns the position in ByLatestFreeze after which the partition's freezes have ended before timeMs.
+func (k partitionKey) buildStartBound(timeMs int64) btreemap.UpperBound[*Row] {
+	return btreemap.LT(&Row{FreezeStartMs: max(timeMs, 0) - k.getMaxFreezeMs()})
+}
+
+// ListFrozenAfter returns the IDs of the rows whose latest freeze ends after timeMs or grows, in no particular order.
+func ListFrozenAfter(timeMs int64, indexes ...*Index) (ids []string) {
+	for _, index := range indexes {
+		for key, trees := range index.partitions {
+			for row := range trees[ByLatestFreeze].Ascend(btreemap.Min[*Row](), key.buildStartBound(timeMs)) {
+				if row.IsFreezeGrowing || row.FreezeStartMs+int64(row.FreezeMs) > timeMs {
+					ids = append(ids, row.ID)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+func (s *selection) mergePartition(key partitionKey, trees partition) {
 	q, start, stop := s.query, btreemap.GT(s.after), btreemap.Max[*Row]()
 	switch {
-	case !q.hasStatus(key.status) || q.needsFreeze() && maxFreezeMs < int64(q.MinFreezeMs):
+	case !q.hasStatus(key.status) || q.needsFreeze() && key.getMaxFreezeMs() < int64(q.MinFreezeMs):
 	case q.Order == ByLatestFreeze:
-		// A freeze of this class that started earlier has ended before FrozenAfterMs.
-		stop = btreemap.LT(&Row{FreezeStartMs: max(q.FrozenAfterMs, 0) - maxFreezeMs})
-		s.mergeRows(trees[q.Order].Ascend(start, stop))
+		s.mergeRows(trees[q.Order].Ascend(start, key.buildStartBound(q.FrozenAfterMs)))
 	default:
 		s.mergeRows(trees[q.Order].Ascend(start, stop))
 	}

@@ -4,6 +4,8 @@
 //
 // The relay is a lite ICE agent with fixed credentials, so the browser needs no exchange of descriptions: the
 // bridge's URL holds all that it must know.
+//
+// The package also serves the WebSocket on which a browser reaches the relay's rendezvous.
 package bridge
 
 import (

@@ -26,6 +26,9 @@ const (
 	// a relay has ports.
 	MaxMessageSize = 32 << 20
 
+	// MinPathRate is the egress in bits per second that each active path must be able to get: minimal video.
+	MinPathRate = 400_000
+
 	// ReportInterval is the time between two reports. Four missed reports mark a
 	// relay dead, so that its sessions get another relay after 1 s.
 	ReportInterval = 250 * time.Millisecond

@@ -26,6 +26,16 @@ type Report struct {
 	Stopping bool `protobuf:"varint,6,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The time since the relay started, in microseconds.
 	UptimeUs int64 `protobuf:"varint,7,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptimeUs,omitempty"`
+	// The paths a second that the relay may open for tickets.
+	Share uint32 `protobuf:"varint,12,opt,name=share,proto3" json:"share,omitempty"`
+	// The uptime_us until which the admission leader may spend that share instead.
+	ShareLentUntilUs int64 `protobuf:"varint,13,opt,name=share_lent_until_us,json=shareLentUntilUs,proto3" json:"shareLentUntilUs,omitempty"`
+	// The part of the share that this loan excludes.
+	KeptShare uint32 `protobuf:"varint,15,opt,name=kept_share,json=keptShare,proto3" json:"keptShare,omitempty"`
+	// The encoded TicketClaims of tickets in use, for their shard leaders to check.
+	Tickets [][]byte `protobuf:"bytes,14,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	// Command.complaint_count of the other signaling nodes since the last report.
+	ComplaintCount uint32 `protobuf:"varint,90,opt,name=complaint_count,json=complaintCount,proto3" json:"complaintCount,omitempty"`
 	// A browser's ClientMessage. A connection that starts with one carries only that browser's messages.
 	BridgedMessage []byte `protobuf:"bytes,20,opt,name=bridged_message,json=bridgedMessage,proto3" json:"bridgedMessage,omitempty"`
 }
@@ -85,6 +95,41 @@ func (x *Report) GetUptimeUs() int64 {
 	return 0
 }
 
+func (x *Report) GetShare() uint32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Report) GetShareLentUntilUs() int64 {
+	if x != nil {
+		return x.ShareLentUntilUs
+	}
+	return 0
+}
+
+func (x *Report) GetKeptShare() uint32 {
+	if x != nil {
+		return x.KeptShare
+	}
+	return 0
+}
+
+func (x *Report) GetTickets() [][]byte {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *Report) GetComplaintCount() uint32 {
+	if x != nil {
+		return x.ComplaintCount
+	}
+	return 0
+}
+
 func (x *Report) GetBridgedMessage() []byte {
 	if x != nil {
 		return x.BridgedMessage
@@ -109,6 +154,8 @@ type Hello struct {
 	// Empty in a cluster without regions.
 	Region     string   `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`
 	BridgeUrls []string `protobuf:"bytes,20,rep,name=bridge_urls,json=bridgeUrls,proto3" json:"bridgeUrls,omitempty"`
+	// The secret from which nodes derive the keys of tickets for this relay. It outlasts a restart.
+	TicketSecret []byte `protobuf:"bytes,12,opt,name=ticket_secret,json=ticketSecret,proto3" json:"ticketSecret,omitempty"`
 }
 
 func (x *Hello) Reset() {
@@ -194,6 +241,13 @@ func (x *Hello) GetBridgeUrls() []string {
 	return nil
 }
 
+func (x *Hello) GetTicketSecret() []byte {
+	if x != nil {
+		return x.TicketSecret
+	}
+	return nil
+}
+
 // Load is a relay's use by all signaling nodes together.
 type Load struct {
 	unknownFields []byte
@@ -267,6 +321,12 @@ type Command struct {
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// With draining: the Report.uptime_us at which the operator asked for it, or 0 if that is unknown.
 	RequestedAtUs int64 `protobuf:"varint,5,opt,name=requested_at_us,json=requestedAtUs,proto3" json:"requestedAtUs,omitempty"`
+	// The node's value for Report.share.
+	Share *uint32 `protobuf:"varint,12,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	// Those of Report.tickets whose session has ended, or whose instance is replaced.
+	RevokedTickets [][]byte `protobuf:"bytes,13,rep,name=revoked_tickets,json=revokedTickets,proto3" json:"revokedTickets,omitempty"`
+	// Sessions that have found this relay lossy or slow since the last command.
+	ComplaintCount uint32 `protobuf:"varint,90,opt,name=complaint_count,json=complaintCount,proto3" json:"complaintCount,omitempty"`
 	// A ServerMessage for the browser of a bridged connection.
 	BridgedMessage []byte `protobuf:"bytes,20,opt,name=bridged_message,json=bridgedMessage,proto3" json:"bridgedMessage,omitempty"`
 }
@@ -308,6 +368,27 @@ func (x *Command) GetRefusal() string {
 func (x *Command) GetRequestedAtUs() int64 {
 	if x != nil {
 		return x.RequestedAtUs
+	}
+	return 0
+}
+
+func (x *Command) GetShare() uint32 {
+	if x != nil && x.Share != nil {
+		return *x.Share
+	}
+	return 0
+}
+
+func (x *Command) GetRevokedTickets() [][]byte {
+	if x != nil {
+		return x.RevokedTickets
+	}
+	return nil
+}
+
+func (x *Command) GetComplaintCount() uint32 {
+	if x != nil {
+		return x.ComplaintCount
 	}
 	return 0
 }
@@ -492,9 +573,14 @@ func (m *Report) CloneVT() *Report {
 	r.FailureCount = m.FailureCount
 	r.Stopping = m.Stopping
 	r.UptimeUs = m.UptimeUs
+	r.Share = m.Share
+	r.ShareLentUntilUs = m.ShareLentUntilUs
+	r.KeptShare = m.KeptShare
+	r.ComplaintCount = m.ComplaintCount
 	r.Hello = protobuf_go_lite.CloneVTValue(m.Hello)
 	r.Load = protobuf_go_lite.CloneVTValue(m.Load)
 	r.RejectedShards = protobuf_go_lite.CloneSlice(m.RejectedShards)
+	r.Tickets = protobuf_go_lite.CloneBytesSlice(m.Tickets)
 	r.BridgedMessage = protobuf_go_lite.CloneBytes(m.BridgedMessage)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -522,6 +608,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.TurnUrls = protobuf_go_lite.CloneSlice(m.TurnUrls)
 	r.StunUrls = protobuf_go_lite.CloneSlice(m.StunUrls)
 	r.BridgeUrls = protobuf_go_lite.CloneSlice(m.BridgeUrls)
+	r.TicketSecret = protobuf_go_lite.CloneBytes(m.TicketSecret)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -561,8 +648,11 @@ func (m *Command) CloneVT() *Command {
 	r.FailureCount = m.FailureCount
 	r.Refusal = m.Refusal
 	r.RequestedAtUs = m.RequestedAtUs
+	r.ComplaintCount = m.ComplaintCount
 	r.Updates = protobuf_go_lite.CloneVTSlice(m.Updates)
 	r.Draining = protobuf_go_lite.ClonePtr(m.Draining)
+	r.Share = protobuf_go_lite.ClonePtr(m.Share)
+	r.RevokedTickets = protobuf_go_lite.CloneBytesSlice(m.RevokedTickets)
 	r.BridgedMessage = protobuf_go_lite.CloneBytes(m.BridgedMessage)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -662,7 +752,22 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.UptimeUs != that.UptimeUs {
 		return false
 	}
+	if this.Share != that.Share {
+		return false
+	}
+	if this.ShareLentUntilUs != that.ShareLentUntilUs {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytesSlice(this.Tickets, that.Tickets) {
+		return false
+	}
+	if this.KeptShare != that.KeptShare {
+		return false
+	}
 	if !protobuf_go_lite.EqualBytes(this.BridgedMessage, that.BridgedMessage) {
+		return false
+	}
+	if this.ComplaintCount != that.ComplaintCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -709,6 +814,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.Region != that.Region {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytes(this.TicketSecret, that.TicketSecret) {
 		return false
 	}
 	if !protobuf_go_lite.EqualSlice(this.BridgeUrls, that.BridgeUrls) {
@@ -779,7 +887,16 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.RequestedAtUs != that.RequestedAtUs {
 		return false
 	}
+	if !protobuf_go_lite.EqualPtr(this.Share, that.Share) {
+		return false
+	}
+	if !protobuf_go_lite.EqualBytesSlice(this.RevokedTickets, that.RevokedTickets) {
+		return false
+	}
 	if !protobuf_go_lite.EqualBytes(this.BridgedMessage, that.BridgedMessage) {
+		return false
+	}
+	if this.ComplaintCount != that.ComplaintCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -917,12 +1034,41 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ComplaintCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ComplaintCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.BridgedMessage) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.BridgedMessage)
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.KeptShare != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.KeptShare))
+		i--
+		dAtA[i] = 0x78
+	}
+	if len(m.Tickets) > 0 {
+		for iNdEx := len(m.Tickets) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Tickets[iNdEx])
+			i--
+			dAtA[i] = 0x72
+		}
+	}
+	if m.ShareLentUntilUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ShareLentUntilUs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Share != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Share))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.UptimeUs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UptimeUs))
@@ -1009,6 +1155,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if len(m.TicketSecret) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.TicketSecret)
+		i--
+		dAtA[i] = 0x62
 	}
 	if len(m.Region) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
@@ -1158,12 +1309,31 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ComplaintCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ComplaintCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.BridgedMessage) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.BridgedMessage)
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if len(m.RevokedTickets) > 0 {
+		for iNdEx := len(m.RevokedTickets) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeBytes(dAtA, i, m.RevokedTickets[iNdEx])
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
+	if m.Share != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.Share))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.RequestedAtUs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RequestedAtUs))
@@ -1409,7 +1579,12 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.RejectedShards)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Stopping)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UptimeUs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Share)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ShareLentUntilUs)
+	n += protobuf_go_lite.SizeBytesSlice(1, m.Tickets)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.KeptShare)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.BridgedMessage)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ComplaintCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1430,6 +1605,7 @@ func (m *Hello) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxAllocations)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.TicketSecret)
 	n += protobuf_go_lite.SizeStringSlice(2, m.BridgeUrls)
 	n += len(m.unknownFields)
 	return n
@@ -1465,7 +1641,10 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolPtr(1, m.Draining)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Refusal)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RequestedAtUs)
+	n += protobuf_go_lite.SizeVarintPtr(1, m.Share)
+	n += protobuf_go_lite.SizeBytesSlice(1, m.RevokedTickets)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.BridgedMessage)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ComplaintCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1640,11 +1819,57 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Share", wireType)
+			}
+			m.Share = 0
+			m.Share, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareLentUntilUs", wireType)
+			}
+			m.ShareLentUntilUs = 0
+			m.ShareLentUntilUs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tickets", wireType)
+			}
+			var v []byte
+			v, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, true)
+			if err != nil {
+				return err
+			}
+			m.Tickets = append(m.Tickets, v)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptShare", wireType)
+			}
+			m.KeptShare = 0
+			m.KeptShare, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BridgedMessage", wireType)
 			}
 			m.BridgedMessage, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.BridgedMessage, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComplaintCount", wireType)
+			}
+			m.ComplaintCount = 0
+			m.ComplaintCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -1787,6 +2012,14 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Region = v
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TicketSecret", wireType)
+			}
+			m.TicketSecret, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.TicketSecret, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BridgeUrls", wireType)
@@ -1987,11 +2220,40 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Share", wireType)
+			}
+			var v uint32
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Share = &v
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedTickets", wireType)
+			}
+			var v []byte
+			v, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, true)
+			if err != nil {
+				return err
+			}
+			m.RevokedTickets = append(m.RevokedTickets, v)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BridgedMessage", wireType)
 			}
 			m.BridgedMessage, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.BridgedMessage, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComplaintCount", wireType)
+			}
+			m.ComplaintCount = 0
+			m.ComplaintCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

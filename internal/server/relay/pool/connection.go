@@ -19,9 +19,9 @@ const (
 	maxConnections = 2048
 	// maxBridgeCount of them may carry browsers, so that those cannot keep a restarted relay out.
 	maxBridgeCount = maxConnections - 512
-	// confirmTimeout bounds one Leadership.Confirm call, so that a lost ReadIndex
-	// message delays a relay's reservations by no more than this.
-	confirmTimeout = time.Second
+	// confirmTimeout bounds one Leadership.Confirm call. Heartbeats repeat a lost ReadIndex message, so a retry
+	// gains nothing. It must exceed a round among starved nodes, or the relay would get no reservation.
+	confirmTimeout = 15 * time.Second
 	// confirmRetryDelay keeps a deposed leader from calling Confirm in a busy loop.
 	confirmRetryDelay = 100 * time.Millisecond
 )
@@ -51,9 +51,10 @@ type connection struct {
 	cancel  context.CancelFunc
 	wakeup  wakeup.Signal
 
-	syncs        map[*Shard]*shardSync
-	failureCount uint32
-	draining     *bool
+	syncs                        map[*Shard]*shardSync
+	failureCount, complaintCount uint32
+	draining                     *bool
+	tickets                      ticketCommands
 	// uptime is that of the latest report. drainRequestedAt is the uptime at which draining was set.
 	uptime, drainRequestedAt time.Duration
 }
@@ -111,6 +112,7 @@ func (c *connection) readReports(ctx context.Context, conn *control.Conn) error 
 		c.pool.mutex.Lock()
 		c.applyReportLocked(r, &report)
 		c.pool.mutex.Unlock()
+		c.checkTickets(report.Tickets)
 	}
 }
 
@@ -164,6 +166,8 @@ func (c *connection) applyReportLocked(r *relay, report *control.Report) {
 	r.load, r.draining, r.isStopping, r.reportedAt = report.Load, report.Draining, report.Stopping, now
 	c.uptime = time.Duration(report.UptimeUs) * time.Microsecond
 	r.failures.add(now, report.FailureCount)
+	c.applyTicketReportLocked(now, r.hello, report)
+	r.evidence.AddComplaints(now, int(report.ComplaintCount))
 	for shard := range c.syncs {
 		if slices.Contains(report.RejectedShards, shard.leadership.Shard) {
 			delete(c.syncs, shard) // The next command starts again with Confirm.
@@ -206,6 +210,8 @@ func (c *connection) buildCommand(ctx context.Context, renew bool) *control.Comm
 	defer p.mutex.Unlock()
 	command := &control.Command{FailureCount: c.failureCount, Draining: c.draining, RequestedAtUs: c.drainRequestedAt.Microseconds()}
 	c.failureCount, c.draining, c.drainRequestedAt = 0, nil, 0
+	c.tickets.fillCommand(command)
+	command.ComplaintCount, c.complaintCount = c.complaintCount, 0
 	maps.DeleteFunc(c.syncs, func(shard *Shard, _ *shardSync) bool { return p.shards[shard.leadership.Shard] != shard })
 	for _, shard := range p.shards {
 		state := c.syncs[shard]

@@ -14,7 +14,7 @@ const (
 	// guaranteed: video at its minimum bitrate, with headers and repair. Admission
 	// compares this with the egress limit, not the measured rate, because file
 	// transfers fill any relay and yield when its queue grows.
-	MinPathRate = 400_000
+	MinPathRate = control.MinPathRate
 	// maxStartRate is the highest rate at which a new path starts. The sender knows
 	// nothing about the route yet, however idle the relay is.
 	maxStartRate = 1_000_000
@@ -48,6 +48,8 @@ type Request struct {
 	// Avoid lists relays to use only if no other has capacity. The same then holds for their
 	// zones and, for a standby path, their regions.
 	Avoid []string
+	// AvoidRegion, unless it is "", is used only if no other region has capacity.
+	AvoidRegion string
 	// Regions is in order of preference. Those that it omits come last.
 	Regions []string
 	// NearRegionCount of them are near enough that a call is better off there than on a congested relay.
@@ -125,10 +127,18 @@ func (p *Pool) listCandidatesLocked(now time.Time, request Request) []*relay {
 		maxShare = standbyShare
 	}
 	candidates := filterRelays(p.relays, func(r *relay) bool { return r.hasCapacity(now, maxShare) })
+	if len(candidates) == 0 && !request.Standby {
+		// Such a path is retired at once, and works until its relay exits. Only its replacement must wait for another relay.
+		candidates = filterRelays(p.relays, func(r *relay) bool { return r.isLastResort(now) && r.getUsedShare(now) <= maxShare })
+	}
 	typicalRatio := p.getTypicalFailureRatioLocked(now)
+	candidates = preferRelays(candidates, func(r *relay) bool { return !r.evidence.IsDegraded() })
 	candidates = preferRelays(candidates, func(r *relay) bool { return !r.isSuspect(now, typicalRatio) })
 	avoided := filterRelays(p.relays, func(r *relay) bool { return slices.Contains(request.Avoid, r.hello.RelayId) })
 	candidates = preferRelays(candidates, func(r *relay) bool { return !slices.Contains(avoided, r) })
+	if request.AvoidRegion != "" {
+		candidates = preferRelays(candidates, func(r *relay) bool { return r.hello.Region != request.AvoidRegion })
+	}
 	if request.Standby && len(avoided) > 0 {
 		candidates = preferRelays(candidates, func(r *relay) bool { return !slices.ContainsFunc(avoided, r.sharesRegion) })
 		// Peers prefer the shorter route, so a call that has spilled would return through a standby in its own region.
@@ -178,7 +188,11 @@ func preferRelays(relays []*relay, matches func(*relay) bool) []*relay {
 }
 
 func (r *relay) hasCapacity(now time.Time, maxShare float64) bool {
-	return r.isAvailable(now) && max(r.getGuaranteedShare(now), r.getAllocationShare(now)) <= maxShare
+	return r.isAvailable(now) && r.getUsedShare(now) <= maxShare
+}
+
+func (r *relay) getUsedShare(now time.Time) float64 {
+	return max(r.getGuaranteedShare(now), r.getAllocationShare(now))
 }
 
 // getStartRateShare returns the share of the egress limit that the active paths, and one more, need at maxStartRate.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/server/relay/control"
+	"github.com/galewright/galewright/internal/server/relay/ticketing"
 	"github.com/galewright/galewright/internal/server/tcp"
 )
 
@@ -34,6 +35,10 @@ var (
 type Config struct {
 	// ServeBridge, if not nil, serves a connection that carries a browser's signaling, until that ends.
 	ServeBridge func(ctx context.Context, conn *control.Conn, firstMessage []byte)
+	// AdmissionRate is the cluster's budget in admissions a second, of which each relay gets a share.
+	AdmissionRate float64
+	// FindRevokedTickets, if not nil, must not block. It calls revoke later if any of tickets is revoked.
+	FindRevokedTickets func(tickets [][]byte, revoke func(revoked [][]byte))
 	// Listener accepts the relays' control connections. The pool closes it.
 	Listener net.Listener
 	// TLS, if not nil, is the server side of mutual TLS. ClientCAs defaults to RootCAs.
@@ -53,9 +58,10 @@ type Pool struct {
 
 	// mutex protects the fields below, config.Random, and all mutable fields of
 	// every relay, connection and Shard.
-	mutex  sync.Mutex
-	relays []*relay // sorted by ID
-	shards map[uint32]*Shard
+	mutex   sync.Mutex
+	relays  []*relay // sorted by ID
+	shards  map[uint32]*Shard
+	tickets *ticketing.Directory
 }
 
 // New starts a pool. The caller must call [Pool.Close].
@@ -67,7 +73,7 @@ func New(config Config) *Pool {
 		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &Pool{config: config, cancel: cancel, shards: map[uint32]*Shard{}}
+	p := &Pool{config: config, cancel: cancel, shards: map[uint32]*Shard{}, tickets: ticketing.NewDirectory(config.AdmissionRate)}
 	p.goroutines.Go(func() { tcp.Serve(ctx, config.Listener, maxConnections, p.serveConnection) })
 	p.goroutines.Go(func() { p.runMaintenance(ctx) })
 	return p
@@ -176,6 +182,7 @@ func (p *Pool) runMaintenance(ctx context.Context) {
 		case <-ticker.C:
 		}
 		p.removeExpiredRelays()
+		p.judgeRelays()
 		current := make(map[string]Status, len(logged))
 		for _, status := range p.ListRelays() {
 			current[status.RelayID] = status
@@ -185,9 +192,9 @@ func (p *Pool) runMaintenance(ctx context.Context) {
 					"relay", status.RelayID, "address", status.DuplicateAddress)
 			}
 			hasRestarted := isKnown && previous.Incarnation != status.Incarnation
-			if hasRestarted || previous.Alive != status.Alive || previous.Draining != status.Draining {
+			if hasRestarted || previous.Alive != status.Alive || previous.Draining != status.Draining || previous.Degraded != status.Degraded {
 				p.config.Logger.Info("relay status changed", "relay", status.RelayID,
-					"alive", status.Alive, "restarted", hasRestarted, "draining", status.Draining)
+					"alive", status.Alive, "restarted", hasRestarted, "draining", status.Draining, "degraded", status.Degraded)
 			}
 		}
 		logged = current

@@ -79,6 +79,22 @@ func TestLoadAndFailuresReachOtherNodes(t *testing.T) {
 	require.Equal(t, healthy.Server.ListTURNURLs(), placement.URLs)
 }
 
+func TestComplaintsDegradeARelayAtOtherNodes(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, nil)
+	r := relaytest.Start(t, n.addToConfig)
+	healthy := relaytest.Start(t, n.addToConfig, func(config *relay.Config) { config.ID = "healthy" })
+	healthy.Reserve()
+	testsupport.WaitUntil(t, "the other node has degraded the relay", func() bool {
+		r.Pool.ReportComplaint(r.Config.ID)
+		status, _ := n.pool.GetStatus(r.Config.ID)
+		return status.Degraded && status.Suspect
+	})
+	placement, err := n.pool.Place(pool.Request{Avoid: []string{healthy.Config.ID}})
+	require.NoError(t, err)
+	require.Equal(t, healthy.Config.ID, placement.RelayID)
+}
+
 func TestDrainReachesAllNodesAndEndsWithLastPath(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, nil)

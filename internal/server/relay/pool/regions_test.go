@@ -21,6 +21,7 @@ func TestPathsGoToTheNearestRegionWithCapacity(t *testing.T) {
 		require.Equal(t, map[string]int{"02": 10}, countPlacements(p, Request{Regions: regions, Avoid: []string{"01"}}, 10))
 		require.Equal(t, map[string]int{"03": 10},
 			countPlacements(p, Request{Regions: regions, Avoid: []string{"01"}, Standby: true}, 10))
+		require.Equal(t, map[string]int{"03": 10}, countPlacements(p, Request{Regions: regions, AvoidRegion: "near"}, 10))
 		urls := p.ListSTUNURLs(regions)
 		require.Contains(t, []string{"01", "02"}, urls[0])
 		require.Equal(t, "03", urls[1])

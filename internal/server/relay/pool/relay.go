@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/grayfailure"
 	"github.com/galewright/galewright/internal/server/relay/control"
 )
 
@@ -47,6 +48,10 @@ type Status struct {
 	Draining bool
 	// Suspect is true while sessions fail on this relay more than on the others.
 	Suspect bool
+	// Degraded implies Suspect. It is true while peers find the relay lossy or slow, and asks shard leaders to move their sessions.
+	Degraded bool
+	// ComplaintCount is the number of sessions that have reported that within [grayfailure.Window].
+	ComplaintCount int
 	// AcceptsRelocation is true while the relay has ample capacity for paths that already work on a more distant one.
 	AcceptsRelocation bool
 	// DuplicateAddress is the host of a second running relay that is refused for having this ID, or empty.
@@ -68,6 +73,7 @@ type relay struct {
 	isStopping bool
 	reportedAt time.Time
 	failures   decayingCounter
+	evidence   grayfailure.Evidence
 	// recentActive and recentStandby are this node's placements that load may not
 	// include yet.
 	recentActive, recentStandby recentPlacements
@@ -82,6 +88,9 @@ func (r *relay) isAlive(now time.Time) bool {
 
 func (r *relay) isAvailable(now time.Time) bool { return r.isAlive(now) && !r.draining }
 
+// isLastResort is true for a relay that drains in order to exit. It takes the paths that a call needs now and no other relay takes.
+func (r *relay) isLastResort(now time.Time) bool { return r.isAlive(now) && r.isStopping }
+
 // getFailureRatio returns the share of the relay's recent paths that failed.
 // Failed paths have usually left the relay, so they are added to the denominator.
 func (r *relay) getFailureRatio(now time.Time) float64 {
@@ -90,7 +99,7 @@ func (r *relay) getFailureRatio(now time.Time) float64 {
 }
 
 func (r *relay) isSuspect(now time.Time, typicalRatio float64) bool {
-	return r.failures.get(now) >= minSuspectScore &&
+	return r.evidence.IsDegraded() || r.failures.get(now) >= minSuspectScore &&
 		r.getFailureRatio(now) > max(minSuspectRatio, suspectFactor*typicalRatio)
 }
 
@@ -104,6 +113,8 @@ func (r *relay) getStatus(now time.Time, typicalRatio float64) Status {
 		ReportAge:        now.Sub(r.reportedAt),
 		Draining:         r.draining,
 		Suspect:          r.isSuspect(now, typicalRatio),
+		Degraded:         r.evidence.IsDegraded(),
+		ComplaintCount:   r.evidence.CountComplaints(now),
 		EgressRate:       r.load.GetEgressRate(),
 		EgressLimit:      r.hello.EgressLimit,
 		AllocationCount:  int(r.load.GetAllocationCount()),

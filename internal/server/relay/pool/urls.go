@@ -13,6 +13,9 @@ func (p *Pool) SampleEndpoints(count int) (endpoints []wire.RelayEndpoint) {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	candidates := filterRelays(p.relays, func(r *relay) bool { return r.isAvailable(now) })
+	if len(candidates) == 0 {
+		candidates = filterRelays(p.relays, func(r *relay) bool { return r.isLastResort(now) })
+	}
 	var chosen, others []*relay
 	for _, r := range p.sampleRelaysLocked(candidates, len(candidates)) {
 		if slices.ContainsFunc(chosen, r.sharesRegion) {

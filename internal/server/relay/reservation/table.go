@@ -14,14 +14,23 @@ import (
 // It is far above an election, so a leader change never expires a path.
 const LeaseDuration = 30 * time.Second
 
+// A session without a lease stays for as long as its paths have had traffic within one of these periods.
+const (
+	// LeaderlessIdleTimeout applies while the shard has no leader. It covers a
+	// link outage during a registry outage, when no new path can be granted.
+	LeaderlessIdleTimeout = 12 * time.Hour
+	// unlistedIdleTimeout applies to a session that a leader of a lower term has omitted.
+	unlistedIdleTimeout = 2 * time.Minute
+)
+
 // Owner holds the resources of reserved paths.
 type Owner interface {
 	// SetPath adds a path or updates its settings. Its key never changes.
 	SetPath(path *control.Path)
 	// RemovePath closes a path for good.
 	RemovePath(username string)
-	// HasTraffic reports whether a path should outlive its lease.
-	HasTraffic(username string) bool
+	// HasTraffic reports whether a path has forwarded a packet within the last period.
+	HasTraffic(username string, period time.Duration) bool
 }
 
 // Table holds a relay's reservations.
@@ -56,10 +65,11 @@ func NewTable(owner Owner) *Table {
 	return &Table{owner: owner, shards: map[uint32]*shard{}, sessionsByUsername: map[string]*session{}}
 }
 
-// IsLeased reports whether username belongs to a path with a current lease.
-func (t *Table) IsLeased(now time.Duration, username string) bool {
+// AllowsAllocation reports whether username belongs to a path that its shard's newest leader has listed. The admission
+// of that path covers its allocations, so they need no lease.
+func (t *Table) AllowsAllocation(username string) bool {
 	s := t.sessionsByUsername[username]
-	return s != nil && s.isLeased(now)
+	return s != nil && !s.isUnlisted
 }
 
 // Apply applies update and renews its shard's lease. It returns false, and changes
@@ -95,10 +105,9 @@ func (t *Table) Apply(now time.Duration, update *control.ShardUpdate) bool {
 // Expire removes the sessions that have neither a lease nor traffic. A shard's term
 // is forgotten with its last session, so a re-created cluster can use the relay.
 func (t *Table) Expire(now time.Duration) {
-	hasTraffic := func(path *control.Path) bool { return t.owner.HasTraffic(path.Username) }
 	for shardID, current := range t.shards {
 		for sessionID, s := range current.sessions {
-			if !s.isLeased(now) && !slices.ContainsFunc(s.paths, hasTraffic) {
+			if !s.isLeased(now) && !t.hasTraffic(s) {
 				t.removeSession(current, sessionID)
 			}
 		}
@@ -106,6 +115,14 @@ func (t *Table) Expire(now time.Duration) {
 			delete(t.shards, shardID)
 		}
 	}
+}
+
+func (t *Table) hasTraffic(s *session) bool {
+	period := LeaderlessIdleTimeout
+	if s.isUnlisted {
+		period = unlistedIdleTimeout
+	}
+	return slices.ContainsFunc(s.paths, func(path *control.Path) bool { return t.owner.HasTraffic(path.Username, period) })
 }
 
 func (t *Table) removeUnlistedSessions(current *shard, reservations []*control.Reservation) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,10 +14,10 @@ import (
 // fakeOwner maps each held username to whether it has traffic.
 type fakeOwner map[string]bool
 
-func (o fakeOwner) SetPath(path *control.Path)      { o[path.Username] = o.HasTraffic(path.Username) }
-func (o fakeOwner) RemovePath(username string)      { delete(o, username) }
-func (o fakeOwner) HasTraffic(username string) bool { return o[username] }
-func (o fakeOwner) listUsernames() []string         { return slices.Sorted(maps.Keys(o)) }
+func (o fakeOwner) SetPath(path *control.Path)                       { o[path.Username] = o.HasTraffic(path.Username, 0) }
+func (o fakeOwner) RemovePath(username string)                       { delete(o, username) }
+func (o fakeOwner) HasTraffic(username string, _ time.Duration) bool { return o[username] }
+func (o fakeOwner) listUsernames() []string                          { return slices.Sorted(maps.Keys(o)) }
 
 func newReservation(sessionID string, epoch, version uint64, username string) *control.Reservation {
 	return &control.Reservation{SessionId: sessionID, Epoch: epoch, Version: version, Paths: []*control.Path{{Username: username}}}
@@ -56,20 +57,42 @@ func TestLeaseExpiry(t *testing.T) {
 	table.Apply(0, newSnapshot(5, newReservation("a", 1, 1, "busy"), newReservation("b", 1, 1, "idle")))
 	table.Apply(LeaseDuration/2, newUpdate(5))
 	table.Expire(LeaseDuration)
-	require.True(t, table.IsLeased(LeaseDuration, "idle"))
+	require.True(t, table.AllowsAllocation("idle"))
 
 	now := 2 * LeaseDuration
 	table.Expire(now)
 	require.Equal(t, []string{"busy"}, owner.listUsernames())
-	require.False(t, table.IsLeased(now, "busy"))
+	require.True(t, table.AllowsAllocation("busy"))
+	require.False(t, table.AllowsAllocation("idle"))
 	require.False(t, table.Apply(now, newUpdate(5)), "a leader that renews too late must restore the idle paths with a snapshot")
 
 	require.True(t, table.Apply(now, newSnapshot(1, newReservation("c", 1, 1, "restored"))))
 	table.Expire(now)
 	require.Equal(t, []string{"busy", "restored"}, owner.listUsernames(), "a lower term ends no path with traffic")
-	require.False(t, table.IsLeased(now, "busy"))
+	require.False(t, table.AllowsAllocation("busy"))
 
 	owner["busy"] = false
 	table.Expire(now)
 	require.Equal(t, []string{"restored"}, owner.listUsernames())
+}
+
+// idleOwner holds paths whose last traffic was idleDuration ago.
+type idleOwner struct {
+	fakeOwner
+	idleDuration time.Duration
+}
+
+func (o *idleOwner) HasTraffic(_ string, period time.Duration) bool { return o.idleDuration < period }
+
+func TestOmittedPathExpiresAfterTwoIdleMinutes(t *testing.T) {
+	owner, now := &idleOwner{fakeOwner: fakeOwner{}}, 2*LeaseDuration
+	table := NewTable(owner)
+	table.Apply(0, newSnapshot(5, newReservation("a", 1, 1, "omitted")))
+	require.True(t, table.Apply(now, newSnapshot(1)))
+	owner.idleDuration = 2*time.Minute - time.Second
+	table.Expire(now)
+	require.Equal(t, []string{"omitted"}, owner.listUsernames())
+	owner.idleDuration = 2 * time.Minute
+	table.Expire(now)
+	require.Empty(t, owner.listUsernames())
 }

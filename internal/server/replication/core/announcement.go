@@ -192,7 +192,7 @@ func (g *group) leadershipClaimed(claimant uint64, claim *schema.Leadership) {
 	if !g.acceptLineage(claimant, claim.Replicas.GetLineage()) {
 		return
 	}
-	g.learnCommittedReplicas(claim.Replicas)
+	g.learnClaimedReplicas(claim)
 	g.reportLostReplicas(claimant, claim)
 	if g.leadership == nil && claim.Term >= g.leaderTerm {
 		g.setLeader(claimant, claim.Term)

@@ -89,9 +89,14 @@ type Options struct {
 	// operator's override for a permanent loss of nodes or disks, off by default because
 	// it can lose commits. See journal/restart-protocol.md.
 	AssumeDiskIntact bool
+	// LostNodes lists, with AssumeDiskIntact, the nodes whose answer is not awaited. Commits that only they hold are lost.
+	LostNodes []NodeID
 	// SnapshotBytes is the minimum log growth between two snapshots of a shard.
 	// The default is 1 MiB.
 	SnapshotBytes int
+	// NodeDownTimeout is the silence after which a voter may be demoted, and the removal of another
+	// member stops waiting for it. Safety does not depend on it. The default is 3 s.
+	NodeDownTimeout time.Duration
 	// MaxFormatVersion defaults to the constant of that name. Tests lower it to model an earlier release.
 	MaxFormatVersion uint32
 
@@ -101,6 +106,8 @@ type Options struct {
 	// OnLeadership, if set, reports that this node gained or lost the leadership
 	// of shard in term. A gain follows the application of every earlier commit.
 	OnLeadership func(shard ShardID, term uint64, isLeader bool)
+	// OnReelection, if set, precedes the report of a gain if no other process has led shard since this one last did.
+	OnReelection func(shard ShardID)
 	// OnLeaderChange, if set, reports the new leader of any shard, or zero while
 	// none is known. It is also called when the same node leads a new term.
 	OnLeaderChange func(shard ShardID, leader NodeID)
@@ -141,6 +148,8 @@ type ShardStatus struct {
 // Counters holds one node's totals since its start.
 type Counters struct {
 	AppliedCommands, Syncs, WrittenBytes uint64
+	// WriteTime is spent writing and syncing the log. The driver measures it.
+	WriteTime time.Duration
 	// ElectionTimeouts counts pre-votes started because no leader was heard. They depose no leader.
 	ElectionTimeouts uint64
 	// Elections counts the votes that this node started to replace another leader. A

@@ -24,6 +24,9 @@ func (r *replica) applyEntries(message *raftpb.Message) error {
 		if err := apply(entry); err != nil {
 			return fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
 		}
+		if entry.GetTerm() != r.appliedTerm {
+			r.precedingTerm = r.appliedTerm
+		}
 		r.appliedIndex, r.appliedTerm = entry.GetIndex(), entry.GetTerm()
 		r.bytesSinceSnapshot += len(entry.Data) + overheadBytes
 	}
@@ -122,7 +125,7 @@ func (r *replica) restoreSnapshot() error {
 			return fmt.Errorf("restore snapshot: %w", err)
 		}
 	}
-	r.appliedIndex, r.appliedTerm = snapshot.Position.Index, snapshot.Position.Term
+	r.appliedIndex, r.appliedTerm, r.precedingTerm = snapshot.Position.Index, snapshot.Position.Term, 0
 	r.replicas, r.bytesSinceSnapshot = snapshot.Replicas, 0
 	r.group.core.hasRestoredState = true
 	return nil

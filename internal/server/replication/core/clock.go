@@ -105,7 +105,7 @@ func (c *Core) updateClockError() {
 	monitor.isCorrectionPending = lead.Abs() > maxClockDifference && monitor.clockError == 0
 	isSilent := func(member *schema.Member) bool { return !c.isHeard(member.Id) }
 	monitor.wasCompared = monitor.wasCompared || monitor.clockError != 0 || countAgreeingClocks(leads, 0) > 1 ||
-		!slices.ContainsFunc(c.topology.Members, isSilent) || c.now >= nodeDownTimeout
+		!slices.ContainsFunc(c.topology.Members, isSilent) || c.now >= defaultNodeDownTimeout
 }
 
 func describeClockError(clockError time.Duration) string {

@@ -43,6 +43,9 @@ const (
 	// electionStagger separates the campaigns of successive voters. It exceeds the
 	// round trip between sites plus jitter and one tick, which avoids split votes.
 	electionStagger = 70 * time.Millisecond
+	// firstElectionDelay is added to the stagger until a replica has heard a leader. Replicas start at different
+	// times, and a loaded node's timers run slowly, so the least loaded node would otherwise win every group.
+	firstElectionDelay = time.Second
 	// electionJitter is the largest random addition to an election timeout.
 	electionJitter = 15 * time.Millisecond
 	// campaignGrace is how long after failoverBudget a voter waits for another pre-candidate.
@@ -64,8 +67,8 @@ const (
 	quorumTimeout = 400 * time.Millisecond
 	// peerTimeout makes a silent node unreachable and voids its leadership claims.
 	peerTimeout = 500 * time.Millisecond
-	// nodeDownTimeout is the silence after which the removal of another member stops waiting for a node.
-	nodeDownTimeout = 3 * time.Second
+	// defaultNodeDownTimeout outlasts a restart of a process, and the rerouting around a broken link.
+	defaultNodeDownTimeout = 3 * time.Second
 	// bareMajorityDelay is how long a forced start waits for further logs once it has a majority's. Those
 	// hold every commit unless they were rolled back, in which case a later one may be newer.
 	bareMajorityDelay = 10 * time.Second

@@ -70,6 +70,7 @@ type Core struct {
 	compactingGroup *group
 	// schedulingLag is the decaying maximum delay of a tick.
 	schedulingLag time.Duration
+	congestion    congestion
 	// hasRestoredState exempts the next tick, whose delay says nothing about other nodes.
 	hasRestoredState bool
 
@@ -83,6 +84,8 @@ type Core struct {
 	unconfiguredExpiry time.Duration
 	// members caches the result of Members for this topology.
 	members []Member
+	// successions caches the result of getSuccession for each shard of this topology.
+	successions [][]uint64
 	// bootstrapDigest identifies the initial topology. It is nil once a committed one is known.
 	bootstrapDigest []byte
 	peers           map[uint64]*peer
@@ -106,6 +109,7 @@ func New(config Config) (*Core, error) {
 		return nil, fmt.Errorf("replication: ShardCount is %d, expected 1 to %d", config.ShardCount, MaxShardCount)
 	}
 	config.SnapshotBytes = cmp.Or(config.SnapshotBytes, defaultSnapshotBytes)
+	config.NodeDownTimeout = cmp.Or(config.NodeDownTimeout, defaultNodeDownTimeout)
 	config.MaxFormatVersion = cmp.Or(config.MaxFormatVersion, MaxFormatVersion)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Core{
@@ -138,7 +142,7 @@ func (c *Core) Tick(clock time.Duration) {
 		c.schedulingLag = max(lag, c.schedulingLag-schedulingLagDecay, 0)
 	}
 	followsHeartbeat := c.lastTick == c.lastHeartbeat
-	c.tickDuration = min(clock-c.lastTick, maxTickDuration)
+	c.tickDuration = c.getTickDuration(clock - c.lastTick)
 	c.lastTick, c.hasRestoredState = clock, false
 	c.now += TickInterval
 	c.writer.tick()

@@ -36,6 +36,8 @@ type electionTimer struct {
 	votedTerm uint64
 
 	lastLeader, lastLeaderTerm uint64
+	// heardAt is the running time of lastLeader's latest message.
+	heardAt time.Duration
 	// lease is the remainder of leaderLease.
 	lease time.Duration
 	// budget is the remainder of failoverBudget. It is zero if lastLeader is not expected to return.
@@ -47,6 +49,11 @@ type electionTimer struct {
 	quorumRoundTrip time.Duration
 }
 
+// isFirstElection reports that the replica has heard no leader since its start, so there is no slow one to wait for.
+func (e *electionTimer) isFirstElection() bool {
+	return e.lastLeader == 0 && e.state == raft.StateFollower
+}
+
 func (r *replica) resetElectionTimer() {
 	e := &r.election
 	e.elapsed, e.grace, e.isCampaignDue = 0, 0, false
@@ -56,6 +63,7 @@ func (r *replica) resetElectionTimer() {
 
 func (r *replica) leaderHeard(leader, term uint64) {
 	e := &r.election
+	r.recordHeartbeatGap()
 	e.lastLeader, e.lastLeaderTerm = leader, term
 	e.lease, e.budget, e.backoff = leaderLease, failoverBudget, 0
 	r.resetElectionTimer()
@@ -192,19 +200,35 @@ func (r *replica) tickElectionTimer() {
 	if e.state == raft.StateCandidate {
 		e.backoff = min(2*e.backoff+electionTimeout, maxElectionBackoff)
 	}
+	if e.state == raft.StatePreCandidate {
+		r.announceConfiguration()
+	}
 	c.counters.ElectionTimeouts++
 	r.startCampaign()
 }
 
 func (r *replica) hasTimedOut() bool {
 	e := &r.election
-	timeout := max(r.group.core.getElectionTimeout(), e.grace) + e.jitter + e.backoff
+	timeout := r.group.core.getElectionTimeout()
+	if e.isFirstElection() {
+		timeout = electionTimeout
+	}
+	timeout = max(timeout, e.grace) + e.jitter + e.backoff
 	if e.awaitsAnswer {
 		timeout += r.getRegionRoundTrip()
 	}
 	// The first comparison spares healthy groups the computation of the rank.
-	return e.isCampaignDue ||
-		e.elapsed >= timeout && e.elapsed >= timeout+time.Duration(r.getElectionRank())*electionStagger
+	return e.isCampaignDue || e.elapsed >= timeout && e.elapsed >= timeout+r.getRankDelay()
+}
+
+// getRankDelay returns how long this replica lets the voters before it campaign.
+func (r *replica) getRankDelay() time.Duration {
+	rank := r.getElectionRank()
+	delay := time.Duration(rank) * electionStagger
+	if rank > 0 && r.election.isFirstElection() {
+		delay += firstElectionDelay
+	}
+	return delay
 }
 
 // getElectionTimeout assumes that the leader is short of CPU time if this process is.
@@ -219,11 +243,11 @@ func (r *replica) getElectionRank() int {
 	if !c.acceptsLeadership() {
 		rank = len(r.replicas.Voters)
 	}
-	for _, id := range r.group.getPlacement() {
+	for _, id := range r.group.getSuccession() {
 		if id == c.id {
 			break
 		}
-		if id != r.election.lastLeader && c.mayCampaignFirst(id) {
+		if id != r.election.lastLeader && slices.Contains(r.replicas.Voters, id) && c.mayCampaignFirst(id) {
 			rank++
 		}
 	}

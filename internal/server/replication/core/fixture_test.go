@@ -32,7 +32,9 @@ type fixture struct {
 	findLostHistory func(node *replicationsim.Node, shard core.ShardID) *shardHistory
 	// adjustOptions, if set, is applied at every later start of a node.
 	adjustOptions func(*core.Options)
-	commandCount  uint64
+	// mayStartBehind, if set, exempts a node from the check that a starting replica has every earlier commit.
+	mayStartBehind func(node *replicationsim.Node) bool
+	commandCount   uint64
 }
 
 // shardHistory records what any replica of one shard has done.
@@ -79,7 +81,8 @@ func (f *fixture) configureNode(node *replicationsim.Node, options *core.Options
 		isResumed := node.WasDiskCurrent && f.Now() >= earliestResumption &&
 			previous != nil && previous.generation == log.GetStartedGeneration()
 		isLost := f.getHistory(node, shard) != &f.shards[shard]
-		f.checkInvariant(isResumed || isLost || log.GetLastPosition().GetIndex() >= commitsAtStart[shard],
+		isExempt := f.mayStartBehind != nil && f.mayStartBehind(node)
+		f.checkInvariant(isResumed || isLost || isExempt || log.GetLastPosition().GetIndex() >= commitsAtStart[shard],
 			"a replica started without an earlier commit", node, shard)
 		machine := &digestMachine{fixture: f, node: node, shard: shard, generation: log.GetStartedGeneration()}
 		f.machines[replicaKey{node.ID, shard}] = machine

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
+	"github.com/galewright/galewright/internal/harness/replicationsim"
 	"github.com/galewright/galewright/internal/server/replication/core"
 )
 
 // forceStartAfterMissedReplacement forces a start in which only node 1 has a disk. That disk precedes the replacement of node 5 by 6.
-func forceStartAfterMissedReplacement(t *testing.T) *fixture {
+func forceStartAfterMissedReplacement(t *testing.T, lostNodes ...core.NodeID) *fixture {
 	f := newLoadedFixture(t, 1, 5, 2)
 	f.commitRepeatedly(1)
 	histories := slices.Clone(f.shards)
@@ -23,20 +23,18 @@ func forceStartAfterMissedReplacement(t *testing.T) *fixture {
 	wipeNodes(members[1:])
 	f.RunFor(time.Second)
 	f.shards, f.adjustOptions = histories, func(options *core.Options) {
-		options.AssumeDiskIntact, options.Members = true, listMembers(members)
+		options.AssumeDiskIntact, options.Members, options.LostNodes = true, listMembers(members), lostNodes
 	}
 	startNodes(members)
 	return f
 }
 
+// This follows steps 3 to 5 of case 2 in docs/backup.md.
 func TestForcedStartDoesNotWaitForARemovedMember(t *testing.T) {
-	knownissue.ExpectFailure(t, "waits for the stored or configured members [5]")
-	f := forceStartAfterMissedReplacement(t)
-	isReady := f.RunUntil(settleTimeout, f.Node(1).Core.IsReady)
-	require.True(t, isReady, f.Node(1).Core.GetStatus().NotReadyCause)
+	f := forceStartAfterMissedReplacement(t, 5)
+	f.finishForcedStart(f.Nodes[:4])
 }
 
-// This follows steps 3 and 4 of case 2 in docs/backup.md.
 func TestEmptyNodeWithARemovedIDCompletesAForcedStart(t *testing.T) {
 	f := forceStartAfterMissedReplacement(t)
 	f.RunFor(settleTimeout)
@@ -44,11 +42,16 @@ func TestEmptyNodeWithARemovedIDCompletesAForcedStart(t *testing.T) {
 	// The member list of a node must include that node.
 	f.adjustOptions = func(options *core.Options) { options.AssumeDiskIntact, options.Members = true, listMembers(f.Nodes) }
 	restartFromBackup(f.Node(5), nil)
-	for _, node := range f.Nodes[:5] {
+	f.finishForcedStart(f.Nodes[:5])
+}
+
+// finishForcedStart restarts the forced nodes without the flag, and repeats the replacement of node 5 by 6.
+func (f *fixture) finishForcedStart(forced []*replicationsim.Node) {
+	for _, node := range forced {
 		f.waitUntil("readiness after the forced start", node.Core.IsReady)
 	}
 	f.adjustOptions = nil
-	for _, node := range f.Nodes[:5] {
+	for _, node := range forced {
 		node.Kill()
 		node.Start()
 		f.waitUntil("readiness after the restart", node.Core.IsReady)

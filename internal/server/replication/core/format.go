@@ -14,7 +14,7 @@ const (
 	// MinFormatVersion is the earliest version in which this release takes part. It opens earlier disks too.
 	MinFormatVersion = 2
 	// MaxFormatVersion is the latest version that this release supports.
-	MaxFormatVersion = 4
+	MaxFormatVersion = 5
 )
 
 // claimDisk checks the disk's identity or writes it, and continues at the disk's format version.

@@ -23,6 +23,8 @@ type group struct {
 	restart    *restart
 	replica    *replica
 	leadership *leadership
+	// ledTerm is that of the newest leadership of this process, or 0.
+	ledTerm uint64
 	// generation is that of restart or replica, or 0 during the poll of the restart protocol.
 	generation uint64
 	// isDiverged is set while the log has commits that are not in the group's history.
@@ -38,6 +40,7 @@ type group struct {
 	leader, leaderTerm uint64
 	// nextBalance is the earliest time of a leadership transfer for balance.
 	nextBalance time.Duration
+	bounces     bounceBackoff
 }
 
 func newGroup(c *Core, index uint32) *group {
@@ -117,8 +120,22 @@ func (g *group) advanceCommittedReplicas(replicas *schema.ReplicaSet) {
 func (g *group) learnCommittedReplicas(replicas *schema.ReplicaSet) {
 	if g.isOfLostHistory(replicas) {
 		g.lostReplicas = replicas
-		return
+	} else {
+		g.adoptCommittedReplicas(replicas)
 	}
+}
+
+// learnClaimedReplicas believes a leader of the same lineage whose term is above the whole log. It may have committed
+// an entry that the leader of the log's last, uncommitted entries lacked, which otherwise looks like a lost history.
+func (g *group) learnClaimedReplicas(claim *schema.Leadership) {
+	if claim.Term > g.log.GetLastPosition().GetTerm() && claim.Replicas.GetLineage() == g.findLogReplicas().GetLineage() {
+		g.adoptCommittedReplicas(claim.Replicas)
+	} else {
+		g.learnCommittedReplicas(claim.Replicas)
+	}
+}
+
+func (g *group) adoptCommittedReplicas(replicas *schema.ReplicaSet) {
 	g.advanceCommittedReplicas(replicas)
 	if replicas.Includes(g.core.id) || !replicas.Supersedes(g.log.GetTombstone()) || g.committedReplicas.Supersedes(replicas) {
 		return

@@ -31,6 +31,9 @@ func (g *group) isFollowerOf(leader uint64) bool {
 
 // leaderIsolated continues as if the leader had been silent since it last heard a majority.
 func (r *replica) leaderIsolated() {
+	if r.group.core.isCongested() {
+		return
+	}
 	e := &r.election
 	e.elapsed = max(e.elapsed, isolationSilence)
 	e.lease, e.budget = min(e.lease, isolationLease), min(e.budget, failoverBudget-isolationSilence)

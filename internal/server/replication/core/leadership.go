@@ -36,6 +36,8 @@ type leadership struct {
 	previousCommit uint64
 	// earlierCommits precede previousCommit.
 	earlierCommits commitHistory
+	// reportedRemoval is the latest leaving voter whose wait was logged, or zero.
+	reportedRemoval uint64
 }
 
 type proposal struct {
@@ -167,6 +169,11 @@ func (g *group) updateLeadership() {
 		g.leadership = &leadership{group: g, term: term, previousCommit: g.log.GetCommitIndex()}
 		g.replica.leaderHeard(g.core.id, term)
 		g.core.counters.LeadershipGains++
+		if notify := g.core.config.OnReelection; notify != nil && g.isShard() && g.ledTerm != 0 && g.ledTerm == g.replica.precedingTerm {
+			notify(ShardID(g.index))
+		}
+		g.ledTerm = term
+		g.bounces.recordGain(g.core.now)
 		g.leadershipChanged(term, true)
 		g.setLeader(g.core.id, term)
 	}

@@ -122,12 +122,7 @@ func TestReplacementCompletesWhileASecondNodeIsDead(t *testing.T) {
 func TestRemovalThatWaitsForAMistypedMemberCanBeUndone(t *testing.T) {
 	f := newLoadedFixture(t, 1, 3, 1)
 	operator, mistyped := f.Node(1), f.AddNode()
-	completeChange := func(newChange func() *core.MembershipChange) {
-		isComplete := false
-		f.changeMembership(operator, newChange, func() { isComplete = true })
-		f.waitUntil("the change", func() bool { return isComplete })
-	}
-	completeChange(func() *core.MembershipChange { return operator.Core.AddMember(mistyped.Member) })
+	f.completeChange(operator, func() *core.MembershipChange { return operator.Core.AddMember(mistyped.Member) })
 	operator.Execute(func() {
 		_, err := operator.Core.RemoveMember(3).Advance()
 		require.NoError(t, err)
@@ -137,8 +132,8 @@ func TestRemovalThatWaitsForAMistypedMemberCanBeUndone(t *testing.T) {
 	_, err := operator.Core.RemoveMember(mistyped.ID).Advance()
 	require.ErrorContains(t, err, "node 3 is being removed too, and adding it again cancels that")
 
-	completeChange(func() *core.MembershipChange { return operator.Core.AddMember(f.Node(3).Member) })
-	completeChange(func() *core.MembershipChange { return operator.Core.RemoveMember(mistyped.ID) })
+	f.completeChange(operator, func() *core.MembershipChange { return operator.Core.AddMember(f.Node(3).Member) })
+	f.completeChange(operator, func() *core.MembershipChange { return operator.Core.RemoveMember(mistyped.ID) })
 	f.waitUntil("balance", f.IsBalanced)
 	require.Len(t, operator.Core.ListMembers(), 3)
 }

@@ -41,11 +41,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 // runRandomFaults injects faults from the bootstrap onward, requires the cluster to
 // converge once they end, and returns the digest of the run.
 func runRandomFaults(t *testing.T, seed uint64) uint32 {
-	defer func() {
-		if cause := recover(); cause != nil {
-			t.Fatalf("panic: %v\n%s", cause, debug.Stack())
-		}
-	}()
+	defer failOnPanic(t)
 	nodeCounts := []int{3, 5, 4, 5, 7, 3}
 	f := newFixture(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2)
 	injector := newFaultInjector(f)
@@ -63,6 +59,13 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 	return f.TraceDigest()
 }
 
+// failOnPanic must be deferred. It lets the remaining seeds run.
+func failOnPanic(t *testing.T) {
+	if cause := recover(); cause != nil {
+		t.Fatalf("panic: %v\n%s", cause, debug.Stack())
+	}
+}
+
 type faultInjector struct {
 	*fixture
 	// active holds the nodes that have not been removed.
@@ -74,8 +77,8 @@ type faultInjector struct {
 	isChangingMembership bool
 	// leaving is the node of the latest removal, or nil.
 	leaving *replicationsim.Node
-	// keepsDisks disables wipes and rollbacks.
-	keepsDisks bool
+	// keepsDisks disables wipes and rollbacks, and keepsMembers membership changes.
+	keepsDisks, keepsMembers bool
 }
 
 func newFaultInjector(f *fixture) *faultInjector {
@@ -112,9 +115,7 @@ func (i *faultInjector) drawNode() *replicationsim.Node {
 func (i *faultInjector) injectFault() {
 	node := i.drawNode()
 	i.backups[node.ID] = append(i.backups[node.ID], slices.Clone(node.Records))
-	i.damaged = slices.DeleteFunc(i.damaged, func(node *replicationsim.Node) bool {
-		return !slices.Contains(i.active, node) || node.Core != nil && node.Core.IsReady()
-	})
+	i.updateDamaged()
 	faults := []func(){
 		node.Crash, node.Kill, node.CloseConnections,
 		func() { i.restartNode(node) },
@@ -131,6 +132,12 @@ func (i *faultInjector) injectFault() {
 		i.newLogger().Info("fault injected", "index", index, "node", node.ID)
 	}
 	faults[index]()
+}
+
+func (i *faultInjector) updateDamaged() {
+	i.damaged = slices.DeleteFunc(i.damaged, func(node *replicationsim.Node) bool {
+		return !slices.Contains(i.active, node) || node.Core != nil && node.Core.IsReady()
+	})
 }
 
 func (i *faultInjector) restartNode(node *replicationsim.Node) {
@@ -202,7 +209,7 @@ func (i *faultInjector) healAll() {
 }
 
 func (i *faultInjector) beginMembershipChange(node *replicationsim.Node) {
-	if i.isChangingMembership {
+	if i.isChangingMembership || i.keepsMembers {
 		return
 	}
 	i.isChangingMembership = true

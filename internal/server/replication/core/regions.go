@@ -126,11 +126,12 @@ func (l *leadership) getBatchLimit() int {
 
 // sharesFailure reports whether the log of reply may have been rolled back together with the local
 // one, as when a region returns from a backup. Once its replica has started, it has caught up.
-// If the region holds a majority of voters, the others cannot stand in for it.
-func (c *Core) sharesFailure(reply *schema.FenceReply, voters []uint64) bool {
-	if c.config.Region == "" || reply.Region != c.config.Region || reply.IsStarted {
-		return false
-	}
+func (c *Core) sharesFailure(reply *schema.FenceReply) bool {
+	return c.config.Region != "" && reply.Region == c.config.Region && !reply.IsStarted
+}
+
+// hasLocalMajority reports whether the local region holds a majority of voters, so that the others cannot stand in for it.
+func (c *Core) hasLocalMajority(voters []uint64) bool {
 	localCount := 0
 	for _, id := range voters {
 		region := cmp.Or(c.getPeer(id).distance.region, c.topology.FindMember(id).GetRegion())
@@ -138,7 +139,7 @@ func (c *Core) sharesFailure(reply *schema.FenceReply, voters []uint64) bool {
 			localCount++
 		}
 	}
-	return 2*localCount < len(voters)
+	return 2*localCount > len(voters)
 }
 
 // listPlacementNodes returns the members that may hold replicas. Regions count once most of them

@@ -24,6 +24,8 @@ type replica struct {
 	// hasInput makes the next Flush call processInput.
 	hasInput bool
 	election electionTimer
+	// heartbeatCount counts the rounds of heartbeats that this replica has sent.
+	heartbeatCount uint64
 	// responseTerms holds the highest term in which each node has sent a vote or an acknowledgement.
 	responseTerms map[uint64]uint64
 	// followerForcedStartTerm is the highest forced_start_term that came with a vote or an acknowledgement.
@@ -31,8 +33,10 @@ type replica struct {
 
 	// replicas is the configuration at the last applied entry.
 	appliedIndex, appliedTerm uint64
-	replicas                  *schema.ReplicaSet
-	bytesSinceSnapshot        int
+	// precedingTerm is that of the last entry before those of appliedTerm, or 0 if a snapshot hides it.
+	precedingTerm      uint64
+	replicas           *schema.ReplicaSet
+	bytesSinceSnapshot int
 
 	// snapshotTimeout is zero unless a snapshot sent to a follower may be unanswered.
 	snapshotTimeout, snapshotDeadline time.Duration
@@ -89,6 +93,7 @@ func (r *replica) tick(isHeartbeat bool) {
 	r.hasInput = r.hasInput || l != nil && len(l.queued) > 0
 	if l != nil && l.updateIsolation() {
 		isHeartbeat = true
+		r.group.core.recordLatePacket()
 	}
 	if !isHeartbeat || !r.isLeader() {
 		return
@@ -97,8 +102,7 @@ func (r *replica) tick(isHeartbeat bool) {
 		l.maintainGroup()
 	}
 	r.expireSnapshots()
-	r.raft.Tick()
-	r.hasInput = true
+	r.sendHeartbeats()
 }
 
 func (r *replica) messageReceived(from uint64, wrapped *schema.GroupMessage) {

@@ -83,8 +83,11 @@ func (r *restart) listRecipients() []uint64 {
 	return slices.DeleteFunc(slices.Compact(recipients), func(id uint64) bool { return id == c.id })
 }
 
+// listUnanswered omits the nodes that the operator has declared lost.
 func (r *restart) listUnanswered() []uint64 {
-	return slices.DeleteFunc(r.listRecipients(), func(id uint64) bool { return r.replies[id] != nil })
+	return slices.DeleteFunc(r.listRecipients(), func(id uint64) bool {
+		return r.replies[id] != nil || slices.Contains(r.group.core.config.LostNodes, NodeID(id))
+	})
 }
 
 func (r *restart) sendFences() {
@@ -177,7 +180,9 @@ func (r *restart) evaluateReplies() {
 // can use if replicas is the last configuration in the best log.
 func (r *restart) hasQuorum(replicas *schema.ReplicaSet) bool {
 	g := r.group
-	if replicas == nil || g.log.IsEmpty() && !replicas.Includes(g.core.id) {
+	// A previous voter is a witness until the entry that omits it is committed, so it needs a log for as long.
+	isNeeded := replicas.Includes(g.core.id) || slices.Contains(g.committedReplicas.GetPreviousVoters(), g.core.id)
+	if replicas == nil || g.log.IsEmpty() && !isNeeded {
 		return false
 	}
 	if !g.hasLineage(replicas) {
@@ -187,13 +192,28 @@ func (r *restart) hasQuorum(replicas *schema.ReplicaSet) bool {
 	if replicas.Precedes(g.committedReplicas) {
 		return false
 	}
-	return r.intersectsMajorities(replicas.Voters) && r.intersectsMajorities(replicas.PreviousVoters)
+	// Until replicas is committed, a candidate that lacks it may win with the voters that the committed one replaced.
+	return r.intersectsMajorities(replicas.Voters) && r.intersectsPreviousMajorities(replicas.PreviousVoters, replicas.Voters) &&
+		(g.core.config.AssumeDiskIntact || r.intersectsPreviousMajorities(g.committedReplicas.GetPreviousVoters(), replicas.Voters))
 }
 
-// intersectsMajorities reports whether every majority of voters contains a log
+// intersectsPreviousMajorities also counts witnesses of the local region, once every voter of both sets has answered
+// and the region holds a majority of current. No later answer can add a log then, and no rule survives that region's rollback.
+func (r *restart) intersectsPreviousMajorities(previous, current []uint64) bool {
+	c := r.group.core
+	isUnanswered := func(id uint64) bool { return id != c.id && r.replies[id] == nil }
+	return r.intersectsMajorities(previous) ||
+		c.hasLocalMajority(current) && !slices.ContainsFunc(slices.Concat(previous, current), isUnanswered) && r.hasWitnesses(previous, true)
+}
+
+func (r *restart) intersectsMajorities(voters []uint64) bool {
+	return r.hasWitnesses(voters, r.group.core.hasLocalMajority(voters))
+}
+
+// hasWitnesses reports whether every majority of voters contains a log
 // that is intact and has been seen, given that at most one is rolled back. A peer
 // without a log is known to have forgotten everything, and does not count.
-func (r *restart) intersectsMajorities(voters []uint64) bool {
+func (r *restart) hasWitnesses(voters []uint64, trustsLocalRegion bool) bool {
 	c := r.group.core
 	anyLogCount, logCount, startedCount := 0, 0, 0
 	for _, id := range voters {
@@ -204,7 +224,7 @@ func (r *restart) intersectsMajorities(voters []uint64) bool {
 		if !c.config.AssumeDiskIntact && !r.group.hasLineage(reply.GetLogReplicas()) {
 			continue // A forced start may have replaced this disk, and any number of others.
 		}
-		if reply.GetLast() != nil && !c.sharesFailure(reply, voters) {
+		if reply.GetLast() != nil && (trustsLocalRegion || !c.sharesFailure(reply)) {
 			logCount++
 		}
 		if reply.GetIsStarted() {

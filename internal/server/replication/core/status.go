@@ -46,7 +46,7 @@ func (c *Core) describeAwaitedNodes() string {
 	for _, g := range c.groups {
 		if c.config.AssumeDiskIntact && g.restart != nil {
 			if silent := slices.DeleteFunc(g.restart.listUnanswered(), c.isHeard); len(silent) > 0 {
-				return fmt.Sprintf("; it waits for the stored or configured members %v", silent)
+				return fmt.Sprintf("; it waits for the stored or configured members %v; start each, or list it with --lost-node", silent)
 			}
 		}
 	}
@@ -56,10 +56,14 @@ func (c *Core) describeAwaitedNodes() string {
 // isRecovered reports that the disk holds what the group needs from this node.
 func (g *group) isRecovered() bool {
 	syncedOffset := g.core.writer.syncedOffset
+	if g.awaitsPromotion() {
+		return false
+	}
 	if g.replica != nil {
 		return g.replica.startOffset <= syncedOffset && !g.lacksLineage()
 	}
-	return !g.isDiverged && !slices.Contains(g.committedReplicas.GetVoters(), g.core.id) &&
+	// A learner's log may be rolled back to when it was a voter, so it is not recovered until its replica has started.
+	return g.log.IsEmpty() && !g.isDiverged && !slices.Contains(g.committedReplicas.GetVoters(), g.core.id) &&
 		g.log.GetOffset() <= syncedOffset
 }
 

@@ -40,14 +40,17 @@ func (c *Core) loadTopology() error {
 
 func updatePlacements(topology *schema.Topology) {
 	slices.SortFunc(topology.Members, func(a, b *schema.Member) int { return cmp.Compare(a.Id, b.Id) })
-	nodes := listPlacementNodes(topology)
-	current := make([][]uint64, len(topology.Placements))
-	for index, assigned := range topology.Placements {
-		current[index] = assigned.GetNodes()
-	}
-	for index, assigned := range placement.Rebalance(nodes, current) {
+	for index, assigned := range placement.Rebalance(listPlacementNodes(topology), listPlacements(topology)) {
 		topology.Placements[index] = &schema.Placement{Nodes: assigned}
 	}
+}
+
+func listPlacements(topology *schema.Topology) [][]uint64 {
+	placements := make([][]uint64, len(topology.Placements))
+	for index, assigned := range topology.Placements {
+		placements[index] = assigned.GetNodes()
+	}
+	return placements
 }
 
 // adoptTopology switches to a committed topology if it is newer.
@@ -68,7 +71,7 @@ func (c *Core) adoptTopology(topology *schema.Topology) {
 			c.publishAddress(member.Id, member.Address)
 		}
 	}
-	c.bootstrapDigest, c.members = nil, nil
+	c.bootstrapDigest, c.members, c.successions = nil, nil, nil
 	c.topologyAdoptedAt, c.affiliation = c.now, c.buildAffiliation()
 	c.announcementDue = true
 	c.config.Logger.Info("topology changed", "version", topology.Version, "member_count", len(topology.Members))

@@ -8,26 +8,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/server/replication/core"
 )
 
-func TestRegionRestartsWhileANodeOfAnotherIsDown(t *testing.T) {
-	knownissue.ExpectFailure(t, "four running nodes of five commit nothing")
+// Region a cannot tell its reboot from a rollback, after which node 4 may hold the only copy of a commit.
+func TestRebootedRegionWaitsForANodeOfAnotherThatIsDown(t *testing.T) {
 	f := newRegionFixture(t, 1, 5, 1)
 	f.Node(4).Crash()
 	f.commitRepeatedly(1)
 	crashNodes(f.listNodes(0))
 	startNodes(f.listNodes(0))
-	require.True(t, f.commitWithin(0, 3*blockedTime), "four running nodes of five commit nothing")
+	require.False(t, f.commitWithin(0, 3*blockedTime))
+	f.Node(4).Start()
+	f.commitToAllShards()
 }
 
-func TestThirdNodeRestartsWhileTwoAreDown(t *testing.T) {
-	knownissue.ExpectFailure(t, "three running nodes of five commit nothing")
+// No leader has had the time to demote node 1 or 2, so either may hold a commit that node 3 has forgotten.
+func TestThirdNodeWaitsIfItCrashedTogetherWithTwoOthers(t *testing.T) {
 	f := newLoadedFixture(t, 1, 5, 1)
 	crashNodes(f.Nodes[:3])
 	f.Node(3).Start()
-	require.True(t, f.commitWithin(0, 3*blockedTime), "three running nodes of five commit nothing")
+	require.False(t, f.commitWithin(0, 3*blockedTime))
+	f.Node(1).Start()
+	f.requireEqualReplicas()
 }
 
 func TestThirdProcessRestartsWhileTwoNodesAreDown(t *testing.T) {

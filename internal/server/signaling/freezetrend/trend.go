@@ -1,138 +1,160 @@
-// Package freezetrend sums recent freezes by minute and by region, relay, site and source.
-// Its memory, and the cost of a summary, do not depend on the number of sessions or freezes.
+// Package freezetrend sums the freezes of a period by minute, and by region, relay, site, source and session.
 package freezetrend
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-	"sync"
-	"time"
+	"strings"
 
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
-	// MaxMinuteCount is the length of a Trend.
+	// MaxMinuteCount is the length of the longest period.
 	MaxMinuteCount = 60
-	// MaxGroupCount is the number of groups that a minute keeps for sure, and that a summary lists, in each dimension.
+	// MaxGroupCount is the number of groups that a merged summary lists in each dimension and minute.
 	MaxGroupCount = 50
+	// MaxShardGroupCount is the number of groups that a shard's summary lists in each dimension.
+	MaxShardGroupCount = 2048
+	// WorstSessionCount sessions are listed for their total, and as many for their longest freeze.
+	WorstSessionCount = 10
 )
 
-// Freeze is one recorded freeze. Names holds its group in each dimension, or "" where it has none.
-type Freeze struct {
-	SessionID  string
-	StartedAt  time.Time
-	DurationMs uint32
-	Names      map[nodewire.FreezeDimension]string
+// Session is the freezes of one session. Region and Site are "" if it has none.
+type Session struct {
+	ID, Region, Site string
+	Records          []*wire.Freeze
+	// Open is the freeze in progress, or nil.
+	Open *wire.Freeze
+	// HasDeletedRecords is true if records before Records have exceeded the session's limit.
+	HasDeletedRecords bool
 }
 
-// groupSet holds the groups of one dimension by name.
-type groupSet map[string]*nodewire.FreezeGroup
+// Sum accumulates the freezes that overlap a period, each with its whole duration.
+type Sum struct {
+	period                *nodewire.FreezePeriod
+	dimensions            map[nodewire.FreezeDimension]groupSet
+	regionsByMinute       map[int64]groupSet
+	truncatedSessionCount uint64
+	hasOmittedGroups      bool
+}
 
-func (s groupSet) addGroup(added *nodewire.FreezeGroup) {
-	group := s[added.Name]
-	if group == nil {
-		s[added.Name] = added.CloneVT()
+// NewSum returns an empty sum.
+func NewSum(period *nodewire.FreezePeriod) *Sum {
+	return &Sum{period: period, dimensions: map[nodewire.FreezeDimension]groupSet{}, regionsByMinute: map[int64]groupSet{}}
+}
+
+func loadSet[Key comparable](sets map[Key]groupSet, key Key) groupSet {
+	if sets[key] == nil {
+		sets[key] = groupSet{}
+	}
+	return sets[key]
+}
+
+// sourceNames holds the API's name of each source, and none for NO_FREEZE_SOURCE.
+var sourceNames = func() map[wire.FreezeSource]string {
+	names := map[wire.FreezeSource]string{}
+	for value, name := range wire.FreezeSource_name {
+		names[wire.FreezeSource(value)] = strings.ToLower(name)
+	}
+	delete(names, wire.FreezeSource_NO_FREEZE_SOURCE)
+	return names
+}()
+
+// AddSession must be called at most once for each session.
+func (s *Sum) AddSession(session Session) {
+	total, mayLackRecords := new(nodewire.FreezeGroup), session.HasDeletedRecords
+	for _, record := range session.Records {
+		mayLackRecords = mayLackRecords && record.GetWallStartMs() > s.period.GetStartMs()
+		if record.GetWallStartMs()+int64(record.DurationMs) > s.period.GetStartMs() {
+			s.addFreeze(&session, record, total)
+		}
+	}
+	if session.Open != nil {
+		s.addFreeze(&session, session.Open, total)
+	}
+	if total.Count == 0 {
 		return
 	}
-	group.Count, group.TotalMs = group.Count+added.Count, group.TotalMs+added.TotalMs
-	if added.LongestMs > group.LongestMs {
-		group.LongestMs, group.LongestSessionId = added.LongestMs, added.LongestSessionId
+	if mayLackRecords {
+		s.truncatedSessionCount++
 	}
-}
-
-// listWorst returns the groups with the most frozen time, worst first.
-func (s groupSet) listWorst() []*nodewire.FreezeGroup {
-	sorted := slices.SortedFunc(maps.Values(s), func(a, b *nodewire.FreezeGroup) int {
-		return cmp.Or(cmp.Compare(b.TotalMs, a.TotalMs), cmp.Compare(a.Name, b.Name))
-	})
-	return sorted[:min(len(sorted), MaxGroupCount)]
-}
-
-type dimensionSets map[nodewire.FreezeDimension]groupSet
-
-func (d dimensionSets) addGroups(groups ...*nodewire.FreezeGroup) {
-	for _, group := range groups {
-		if d[group.Dimension] == nil {
-			d[group.Dimension] = groupSet{}
-		}
-		d[group.Dimension].addGroup(group)
-	}
-}
-
-// Trend holds the freezes that one node has recorded. The zero value is usable, and safe for concurrent use.
-type Trend struct {
-	// mutex protects minutes, whose keys are Unix times divided by 60.
-	mutex   sync.Mutex
-	minutes map[int64]dimensionSets
-}
-
-func getMinute(instant time.Time) int64 { return instant.Unix() / 60 }
-
-// AddFreeze counts freeze in the minute of its start, or in the nearest one that the Trend has.
-func (t *Trend) AddFreeze(now time.Time, freeze Freeze) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	first, last := getMinute(now)-MaxMinuteCount+1, getMinute(now)
-	minute := min(max(getMinute(freeze.StartedAt), first), last)
-	if t.minutes == nil {
-		t.minutes = map[int64]dimensionSets{}
-	}
-	if t.minutes[minute] == nil {
-		maps.DeleteFunc(t.minutes, func(kept int64, _ dimensionSets) bool { return kept < first || kept > last })
-		t.minutes[minute] = dimensionSets{}
-	}
-	sets := t.minutes[minute]
-	for dimension, name := range freeze.Names {
-		sets.addGroups(&nodewire.FreezeGroup{
-			Dimension: dimension, Name: name, Count: 1,
-			TotalMs: uint64(freeze.DurationMs), LongestMs: freeze.DurationMs, LongestSessionId: freeze.SessionID,
-		})
-		if full := sets[dimension]; len(full) >= 4*MaxGroupCount {
-			delete(sets, dimension)
-			sets.addGroups(full.listWorst()...)
+	loadSet(s.dimensions, nodewire.FreezeDimension_BY_REGION).addFreezes(session.Region, total)
+	loadSet(s.dimensions, nodewire.FreezeDimension_BY_SITE).addFreezes(session.Site, total)
+	loadSet(s.dimensions, nodewire.FreezeDimension_BY_SESSION).addFreezes(session.ID, total)
+	loadSet(s.dimensions, nodewire.FreezeDimension_TOTAL).addFreezes("", total)
+	for dimension, set := range s.dimensions {
+		if len(set) >= 2*MaxShardGroupCount || dimension == nodewire.FreezeDimension_BY_SESSION && len(set) >= 8*WorstSessionCount {
+			s.trimDimension(dimension, MaxShardGroupCount)
 		}
 	}
 }
 
-// Summarize returns the freezes that started in the minuteCount minutes up to now.
-func (t *Trend) Summarize(now time.Time, minuteCount int) *nodewire.FreezeSummary {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var parts []*nodewire.FreezeSummary
-	for minute, sets := range t.minutes {
-		if age := getMinute(now) - minute; age >= 0 && age < int64(minuteCount) {
-			regions := &nodewire.FreezeMinute{Minute: minute, Regions: sets[nodewire.FreezeDimension_BY_REGION].listWorst()}
-			part := &nodewire.FreezeSummary{Minutes: []*nodewire.FreezeMinute{regions}}
-			for _, set := range sets {
-				part.Groups = slices.AppendSeq(part.Groups, maps.Values(set))
-			}
-			parts = append(parts, part)
-		}
+func (s *Sum) addFreeze(session *Session, freeze *wire.Freeze, total *nodewire.FreezeGroup) {
+	added := nodewire.FreezeGroup{Count: 1, TotalMs: uint64(freeze.DurationMs), LongestMs: freeze.DurationMs, LongestSessionId: session.ID}
+	if freeze == session.Open {
+		added.OpenCount = 1
 	}
-	return MergeSummaries(parts)
+	if freeze.IsApproximate {
+		added.ApproximateCount = 1
+	}
+	addFigures(total, &added)
+	loadSet(s.dimensions, nodewire.FreezeDimension_BY_RELAY).addFreezes(freeze.RouteBefore.GetRelayId(), &added)
+	loadSet(s.dimensions, nodewire.FreezeDimension_BY_SOURCE).addFreezes(sourceNames[freeze.Source], &added)
+	if minute, isFound := s.period.FindMinute(freeze.GetWallStartMs()); isFound {
+		loadSet(s.regionsByMinute, minute).addFreezes(session.Region, &added)
+	}
 }
 
-// MergeSummaries returns the sum of parts, which may be nil. Minutes are in order, and each dimension's groups worst first.
+// trimDimension loses nothing of the worst sessions, because no later part adds to a session.
+func (s *Sum) trimDimension(dimension nodewire.FreezeDimension, groupCount int) {
+	if dimension == nodewire.FreezeDimension_BY_SESSION {
+		s.dimensions[dimension].keepWorst(WorstSessionCount, compareTotals, compareLongest)
+	} else if s.dimensions[dimension].keepWorst(groupCount, compareTotals) {
+		s.hasOmittedGroups = true
+	}
+}
+
+// BuildSummary returns the summary of one shard.
+func (s *Sum) BuildSummary() *nodewire.FreezeSummary { return s.buildSummary(MaxShardGroupCount) }
+
+func (s *Sum) buildSummary(groupCount int) *nodewire.FreezeSummary {
+	summary := &nodewire.FreezeSummary{TruncatedSessionCount: s.truncatedSessionCount}
+	for _, dimension := range slices.Sorted(maps.Keys(s.dimensions)) {
+		s.trimDimension(dimension, groupCount)
+		summary.Groups = append(summary.Groups, s.dimensions[dimension].listGroups(dimension)...)
+	}
+	for _, minute := range slices.Sorted(maps.Keys(s.regionsByMinute)) {
+		regions := s.regionsByMinute[minute]
+		s.hasOmittedGroups = regions.keepWorst(MaxGroupCount, compareTotals) || s.hasOmittedGroups
+		summary.Minutes = append(summary.Minutes,
+			&nodewire.FreezeMinute{Minute: minute, Regions: regions.listGroups(nodewire.FreezeDimension_BY_REGION)})
+	}
+	summary.HasOmittedGroups = s.hasOmittedGroups
+	return summary
+}
+
+// MergeSummaries returns the sum of the shards' summaries. Minutes are in order, and each dimension's groups worst first.
 func MergeSummaries(parts []*nodewire.FreezeSummary) *nodewire.FreezeSummary {
-	sets, minutes := dimensionSets{}, map[int64]dimensionSets{}
+	sum := NewSum(nil)
 	for _, part := range parts {
-		sets.addGroups(part.GetGroups()...)
-		for _, added := range part.GetMinutes() {
-			if minutes[added.Minute] == nil {
-				minutes[added.Minute] = dimensionSets{}
+		for _, group := range part.Groups {
+			loadSet(sum.dimensions, group.Dimension).addFreezes(group.Name, group)
+		}
+		for _, minute := range part.Minutes {
+			for _, region := range minute.Regions {
+				loadSet(sum.regionsByMinute, minute.Minute).addFreezes(region.Name, region)
 			}
-			minutes[added.Minute].addGroups(added.Regions...)
 		}
 	}
-	merged := new(nodewire.FreezeSummary)
-	for _, dimension := range slices.Sorted(maps.Keys(sets)) {
-		merged.Groups = append(merged.Groups, sets[dimension].listWorst()...)
-	}
-	for _, minute := range slices.Sorted(maps.Keys(minutes)) {
-		regions := minutes[minute][nodewire.FreezeDimension_BY_REGION].listWorst()
-		merged.Minutes = append(merged.Minutes, &nodewire.FreezeMinute{Minute: minute, Regions: regions})
+	merged := sum.buildSummary(MaxGroupCount)
+	// What the merge itself omits changes no listed sum.
+	merged.HasOmittedGroups = slices.ContainsFunc(parts, (*nodewire.FreezeSummary).GetHasOmittedGroups)
+	for _, part := range parts {
+		merged.TruncatedSessionCount += part.TruncatedSessionCount
+		merged.CompleteSinceMs = max(merged.CompleteSinceMs, part.CompleteSinceMs)
+		merged.Sessions = append(merged.Sessions, part.Sessions...)
 	}
 	return merged
 }

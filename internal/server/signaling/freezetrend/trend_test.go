@@ -2,6 +2,7 @@ package freezetrend_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,35 +10,75 @@ import (
 
 	"github.com/galewright/galewright/internal/server/signaling/freezetrend"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
 )
 
-var now = time.Unix(1_800_000_000, 0)
+var (
+	now    = time.Unix(1_800_000_000, 0)
+	period = nodewire.NewFreezePeriod(now, 15)
+)
 
-func addFreeze(trend *freezetrend.Trend, age time.Duration, durationMs uint32, region, site string) {
-	trend.AddFreeze(now, freezetrend.Freeze{
-		SessionID: "call-" + site, StartedAt: now.Add(-age), DurationMs: durationMs,
-		Names: map[nodewire.FreezeDimension]string{
-			nodewire.FreezeDimension_BY_REGION: region, nodewire.FreezeDimension_BY_SITE: site,
-		},
-	})
+func newFreeze(age time.Duration, durationMs uint32) *wire.Freeze {
+	return &wire.Freeze{StartedAtMs: now.Add(-age).UnixMilli(), DurationMs: durationMs}
+}
+
+func addSession(sum *freezetrend.Sum, region, site string, records ...*wire.Freeze) {
+	sum.AddSession(freezetrend.Session{ID: "call-" + site, Region: region, Site: site, Records: records})
+}
+
+func listGroups(summary *nodewire.FreezeSummary, dimension nodewire.FreezeDimension) []*nodewire.FreezeGroup {
+	return slices.DeleteFunc(slices.Clone(summary.Groups), func(group *nodewire.FreezeGroup) bool { return group.Dimension != dimension })
 }
 
 func TestWorstSiteSurvivesAFlapOfThousands(t *testing.T) {
-	var first, second freezetrend.Trend
-	addFreeze(&first, time.Minute, 78_000, "asia", "ship")
-	for index := range 8000 {
-		addFreeze([]*freezetrend.Trend{&first, &second}[index%2], time.Minute, 5000, "europe", fmt.Sprint(index))
+	for siteCount, hasOmittedGroups := range map[int]bool{4000: false, 16_000: true} {
+		sums := []*freezetrend.Sum{freezetrend.NewSum(period), freezetrend.NewSum(period)}
+		addSession(sums[0], "asia", "ship", newFreeze(20*time.Minute, 1000), newFreeze(time.Minute, 78_000))
+		for index := range siteCount {
+			addSession(sums[index%2], "europe", fmt.Sprint(index), newFreeze(time.Minute, 5000))
+		}
+		merged := freezetrend.MergeSummaries([]*nodewire.FreezeSummary{sums[0].BuildSummary(), sums[1].BuildSummary()})
+		require.Equal(t, hasOmittedGroups, merged.HasOmittedGroups)
+		require.Len(t, merged.Minutes, 1)
+		for _, europe := range []*nodewire.FreezeGroup{merged.Minutes[0].Regions[0], merged.Groups[0]} {
+			require.Equal(t, []any{"europe", uint64(siteCount), uint64(5000 * siteCount)}, []any{europe.Name, europe.Count, europe.TotalMs})
+		}
+		sites := listGroups(merged, nodewire.FreezeDimension_BY_SITE)
+		require.Len(t, sites, freezetrend.MaxGroupCount)
+		require.Equal(t, "call-ship", sites[0].LongestSessionId)
+		require.EqualValues(t, 78_000, sites[0].TotalMs)
 	}
-	addFreeze(&second, 20*time.Minute, 1000, "asia", "ship")
+}
 
-	merged := freezetrend.MergeSummaries([]*nodewire.FreezeSummary{first.Summarize(now, 15), nil, second.Summarize(now, 15)})
-	require.Len(t, merged.Minutes, 1)
-	require.Len(t, merged.Groups, 2+freezetrend.MaxGroupCount)
-	for _, europe := range []*nodewire.FreezeGroup{merged.Minutes[0].Regions[0], merged.Groups[0]} {
-		require.Equal(t, []any{"europe", uint64(8000), uint64(40_000_000)}, []any{europe.Name, europe.Count, europe.TotalMs})
+func TestWorstSessionsCoverBothOrders(t *testing.T) {
+	sum := freezetrend.NewSum(period)
+	var expected []string
+	for index := range uint32(500) {
+		addSession(sum, "", fmt.Sprint("long", index), newFreeze(time.Minute, 10_000+index))
+		addSession(sum, "", fmt.Sprint("often", index), slices.Repeat([]*wire.Freeze{newFreeze(time.Minute, 2000+index)}, 10)...)
+		if index >= 500-freezetrend.WorstSessionCount {
+			expected = append(expected, fmt.Sprint("call-long", index), fmt.Sprint("call-often", index))
+		}
 	}
-	require.Equal(t, "call-ship", merged.Groups[2].LongestSessionId)
-	require.EqualValues(t, 78_000, merged.Groups[2].TotalMs)
-	require.Len(t, second.Summarize(now, 60).Minutes, 2)
-	require.Empty(t, second.Summarize(now.Add(time.Hour), 60).Minutes)
+	var names []string
+	for _, group := range listGroups(sum.BuildSummary(), nodewire.FreezeDimension_BY_SESSION) {
+		names = append(names, group.Name)
+	}
+	require.ElementsMatch(t, expected, names)
+}
+
+func TestFreezesAtTheEdgesOfThePeriodAreSummed(t *testing.T) {
+	sum, approximate := freezetrend.NewSum(period), newFreeze(15*time.Minute, 120_000)
+	approximate.IsApproximate = true
+	// The second record was dated by a clock that was ahead.
+	sum.AddSession(freezetrend.Session{ID: "a", Records: []*wire.Freeze{approximate, newFreeze(-time.Hour, 1000)}, HasDeletedRecords: true})
+	sum.AddSession(freezetrend.Session{ID: "b", Open: newFreeze(time.Hour, 3_600_000)})
+	summary := sum.BuildSummary()
+	require.Equal(t, []*nodewire.FreezeGroup{{
+		Dimension: nodewire.FreezeDimension_TOTAL, Count: 3, OpenCount: 1, ApproximateCount: 1,
+		TotalMs: 3_721_000, LongestMs: 3_600_000, LongestSessionId: "b",
+	}}, listGroups(summary, nodewire.FreezeDimension_TOTAL))
+	require.Len(t, summary.Minutes, 1)
+	require.Equal(t, period.LastMinute, summary.Minutes[0].Minute)
+	require.Zero(t, summary.TruncatedSessionCount, "the deleted records precede the period")
 }

@@ -51,7 +51,9 @@ type capacity struct {
 	nodeCount int
 	// demandKnownAt is when all leaders since the start have announced theirs.
 	demandKnownAt time.Time
-	fastRetries   *rate.Limiter
+	// hasClusterRoom is true while the nodes could lose a third of their capacity and still hold every joined session.
+	hasClusterRoom bool
+	fastRetries    *rate.Limiter
 	// retryBacklogEnd advances by newRetryInterval for each refused new session.
 	retryBacklogEnd time.Time
 }
@@ -69,7 +71,12 @@ func (c *capacity) getNewSessionLimit() int {
 
 func (c *capacity) getClusterLimit() uint64 { return uint64(c.getNewSessionLimit() * c.nodeCount) }
 
+// countUsedSockets returns what is unavailable to new sessions. A peer that has moved
+// to another node leaves its reservation behind, so those count only in a nearly full cluster.
 func (c *capacity) countUsedSockets() int {
+	if c.hasClusterRoom {
+		return c.sockets.Len()
+	}
 	return c.sockets.Len() + len(c.reservations) + len(c.lostSockets)
 }
 

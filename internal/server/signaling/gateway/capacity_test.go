@@ -145,3 +145,17 @@ func TestFirstPeerNeedsOneFreeSocketForEachNode(t *testing.T) {
 		require.Equal(t, expected, f.connectPeer().socket.identity.Shedding)
 	}
 }
+
+func TestReservationsOfPeersThatMovedRefuseNoSessionInAClusterWithRoom(t *testing.T) {
+	for demand, expected := range map[uint64]nodewire.Shedding{14: nodewire.Shedding_NO_SHEDDING, 15: nodewire.Shedding_SHED_UNJOINED} {
+		f := newFixture(t, Config{MaxSocketCount: 24})
+		for range 22 {
+			f.connectPeer().socket.Close()
+		}
+		f.advanceTime(2 * DemandInterval)
+		f.RecordSocketDemand(firstLeader, demand, 3)
+		f.RecordSocketDemand(secondLeader, demand, 3)
+		f.advanceTime(TickInterval)
+		require.Equal(t, expected, f.connectPeer().socket.identity.Shedding)
+	}
+}

@@ -34,7 +34,9 @@ type client struct {
 	sockets []*Socket
 	// reservedUntil is when the capacity that a lost socket has reserved is free again.
 	reservedUntil time.Time
-	timer         timerheap.Timer[*client]
+	// complainedAt is when a late report of any socket was last counted against the node.
+	complainedAt time.Time
+	timer        timerheap.Timer[*client]
 }
 
 // loadClient returns the client of key, which expires unless it gets a socket.

@@ -58,3 +58,14 @@ func (c *capacity) sumDemands(now time.Time) (total uint64) {
 	}
 	return total
 }
+
+// updateClusterRoom counts only the capacity of nodes that have just announced a demand.
+func (c *capacity) updateClusterRoom(now time.Time) {
+	liveCount := 0
+	for _, demand := range c.demands {
+		if now.Before(demand.expiresAt) {
+			liveCount++
+		}
+	}
+	c.hasClusterRoom = liveCount > 1 && !now.Before(c.demandKnownAt) && 3*c.sumDemands(now) <= uint64(2*liveCount*c.getNewSessionLimit())
+}

@@ -47,7 +47,7 @@ func (s *Socket) scheduleResend(r *retry, at time.Time) {
 // leader changes do not extend the deadline.
 func (s *Socket) beginAttachment(now time.Time) {
 	if s.attachment == nil {
-		s.attachment = &retry{deadline: now.Add(attachTimeout)}
+		s.attachment = &retry{deadline: now.Add(attachTimeout + wire.NodeDelayFactor*s.gateway.GetNodeDelay())}
 	}
 }
 
@@ -82,6 +82,7 @@ func (s *Socket) forwardMessage(message *wire.ClientMessage, now time.Time) {
 			requests = append(requests, pending)
 		}
 	}
+	message.Signal = s.presence.admitSignal(message.Signal, now, s.gateway.GetNodeDelay())
 	isUrgent := message.Hello != nil || slices.ContainsFunc(requests, (*pendingRequest).isUrgent) ||
 		message.Signal != nil
 	if message.Report != nil && s.recordReport(message, now) {
@@ -149,7 +150,7 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 		)
 		return nil
 	}
-	pending := &pendingRequest{retry: retry{deadline: now.Add(replyTimeout)}, request: request, receivedAt: now}
+	pending := &pendingRequest{retry: retry{deadline: now.Add(s.gateway.getReplyTimeout())}, request: request, receivedAt: now}
 	s.pending = append(s.pending, pending)
 	if !nodewire.IsDeferrable(request, len(s.gateway.sockets) >= nodewire.BusyPeerCount) {
 		return pending
@@ -178,7 +179,7 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 	}
 	if s.attachment != nil {
 		forward.Attach, forward.Location = true, s.describeLocation()
-		s.scheduleResend(s.attachment, now.Add(resendInterval))
+		s.scheduleResend(s.attachment, now.Add(s.gateway.getResendInterval()))
 	}
 	repeatedSize := transferIDSize * len(s.unfinishedTransfers)
 	for _, pending := range requests {
@@ -188,7 +189,7 @@ func (s *Socket) buildForward(now time.Time, requests []*pendingRequest) *nodewi
 		pending.wasForwarded = true
 		ageMs := nodewire.ToMilliseconds(now.Sub(pending.receivedAt) + pending.earlierWait)
 		forward.Requests = append(forward.Requests, &nodewire.PendingRequest{Request: pending.request, AgeMs: ageMs})
-		s.scheduleResend(&pending.retry, now.Add(resendInterval))
+		s.scheduleResend(&pending.retry, now.Add(s.gateway.getResendInterval()))
 	}
 	// The client pays for what is repeated on its behalf, so that a small message cannot cause a large one for free.
 	s.client.messages.ReserveN(now, min(repeatedSize/bytesPerCost, messageBurst))
@@ -214,7 +215,7 @@ func (s *Socket) recordReply(from mesh.NodeID, reply *wire.Reply) {
 		return
 	}
 	s.scheduleResend(&pending.retry, now.Add(wire.QueuedReplyInterval))
-	pending.deadline = pending.resendAt.Add(replyTimeout)
+	pending.deadline = pending.resendAt.Add(s.gateway.getReplyTimeout())
 }
 
 func (s *Socket) resendUnanswered(now time.Time) {
@@ -224,7 +225,7 @@ func (s *Socket) resendUnanswered(now time.Time) {
 			s.gateway.stats.UnavailableReplies++
 			s.sendReply(
 				pending.request, wire.Result_UNAVAILABLE, resendInterval,
-				fmt.Sprintf("the registry did not answer within %v", replyTimeout),
+				fmt.Sprintf("the registry did not answer within %v", s.gateway.getReplyTimeout()),
 			)
 			continue
 		}

@@ -55,6 +55,8 @@ const (
 	resendInterval = 500 * time.Millisecond
 	// replyTimeout answers a request with UNAVAILABLE. It spans several elections.
 	replyTimeout = 2 * time.Second
+	// maxReplyTimeout is that of a saturated node. With a resend interval, it is about the 5 s after which a peer resends.
+	maxReplyTimeout = 4 * time.Second
 	// attachTimeout closes a socket that no leader acknowledges, so that its peer
 	// leaves a partitioned node. It is long because in a registry outage every
 	// socket reconnects at this period. It is suspended in an overload: leaders
@@ -96,6 +98,8 @@ type Config struct {
 	ResumeRate int
 	// ListBridgeURLs, if not nil, returns the wire.TunnelKey.BridgeUrls for a browser.
 	ListBridgeURLs func() []string
+	// GetFormat, if not nil, returns the registry format that all nodes support.
+	GetFormat func() uint32
 }
 
 // Gateway holds the sockets of one node.
@@ -103,6 +107,8 @@ type Gateway struct {
 	config        Config
 	capacity      *capacity
 	overload      overloadDetector
+	saturation    saturationDetector
+	quality       qualityMonitor
 	regions       regionState
 	clocks        clockState
 	resumeLimiter *rate.Limiter
@@ -168,6 +174,7 @@ func (g *Gateway) SetNodeURLs(urls []string) {
 func (g *Gateway) GetStats() *nodewire.GatewayStats {
 	g.stats.OpenSockets = uint64(len(g.sockets))
 	g.stats.IsShedding = g.overload.getShedding(g.config.Clock.Now()) != nodewire.Shedding_NO_SHEDDING
+	g.stats.IsDegraded = g.quality.local.IsDegraded()
 	return g.stats.CloneVT()
 }
 
@@ -223,8 +230,10 @@ func (g *Gateway) HandleLeaderChange(shard core.ShardID, leader mesh.NodeID) {
 func (g *Gateway) Tick() {
 	now := g.readClock()
 	g.overload.evaluateWindowIfDue(now, g.capacity.sockets.Len())
+	g.capacity.updateClusterRoom(now)
 	g.expireClients(now)
 	g.announceSharedClock(now)
+	g.judgeNodesIfDue(now)
 	g.checkLostSockets(now)
 	for _, s := range g.timers.PopDue(now) {
 		s.handleTimer(now)

@@ -69,6 +69,7 @@ func validateHello(hello *wire.Hello) *wire.SocketError {
 	if hello.Instance.GetId() == 0 {
 		return newMalformedError("instance.id is 0")
 	}
+	assignProvisionalStore(hello.Instance)
 	if size := len(hello.Instance.StoreId); size == 0 || size > maxStoreIDSize {
 		return newMalformedError("instance.store_id has %d bytes, expected 1 to %d", size, maxStoreIDSize)
 	}

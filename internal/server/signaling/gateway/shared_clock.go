@@ -34,9 +34,15 @@ func (g *Gateway) sendToOtherNodes(message *nodewire.GatewayMessage) {
 }
 
 // datePong sets the times of response.
-func (g *Gateway) datePong(response *wire.ServerMessage) {
-	response.PongTimeMs = g.config.Clock.GetWallTime().UnixMilli()
-	if offsetMs, isCompared := g.config.SharedClock.GetOffsetMs(); isCompared {
-		response.PongClockOffsetMs = &offsetMs
+func (s *Socket) datePong(response *wire.ServerMessage) {
+	config := &s.gateway.config
+	response.PongTimeMs = config.Clock.GetWallTime().UnixMilli()
+	offsetMs, isCompared := config.SharedClock.GetOffsetMs()
+	if !isCompared {
+		return
+	}
+	response.PongClockOffsetMs = &offsetMs
+	if id := config.SharedClock.GetID(); id != s.sharedClockID {
+		response.PongClockId, s.sharedClockID = id, id
 	}
 }

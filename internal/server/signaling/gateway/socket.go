@@ -56,11 +56,15 @@ type Socket struct {
 	reportNumber uint32
 	// pictureTimeMs is the PictureShownAtMs that report arrived with.
 	pictureTimeMs int64
+	// sharedClockID is the last that a pong has named.
+	sharedClockID uint32
 	// forwarded is the other peer's open tunnel, or nil.
 	forwarded    *tunnelConn
 	location     socketLocation
 	start        instanceStart
+	presence     presenceState
 	unregistered unregisteredChoices
+	transit      reportTransit
 }
 
 // HandleMessage handles one message from the peer. A caller that limits its reads
@@ -87,12 +91,17 @@ func (s *Socket) HandleMessage(payload []byte) {
 		return
 	}
 	s.gateway.countParts(message)
+	if message.Farewell {
+		s.HandleFarewell()
+		return
+	}
 	response := wire.ServerMessage{
 		Pong: message.Ping, Welcome: s.takeUnsentWelcome(), TunnelKey: s.buildTunnelKey(message.Hello),
 	}
 	if response.Pong != 0 {
-		s.gateway.datePong(&response)
+		s.datePong(&response)
 		response.SocketClockMs = s.getClockMs(now)
+		response.NodeDelayMs = nodewire.ToMilliseconds(s.gateway.GetNodeDelay())
 	}
 	s.gateway.capacity.recordMessage(s)
 	if response.Welcome != nil || response.Pong != 0 || response.TunnelKey != nil {
@@ -109,6 +118,7 @@ func (s *Socket) HandleMessage(payload []byte) {
 	}
 	s.forwardMessage(message, now)
 	s.handleTunnelFrame(message.Tunnel)
+	s.judgeReport(message, now)
 }
 
 func (s *Socket) takeUnsentWelcome() *wire.Welcome {
@@ -122,13 +132,18 @@ func (s *Socket) takeUnsentWelcome() *wire.Welcome {
 // HandleClose is [Socket.Close] for a connection that the other end has closed.
 func (s *Socket) HandleClose() {
 	// A proxy also closes the socket of a peer that is cut off, but only after a longer silence.
-	s.closeSocket(!s.isShed && s.gateway.config.Clock.Now().Sub(s.heardAt) < wire.HealthLease)
+	s.closeSocket(&nodewire.Forward{ClosedByPeer: !s.isShed && s.gateway.config.Clock.Now().Sub(s.heardAt) < wire.HealthLease})
+}
+
+// HandleFarewell is [Socket.Close] for a peer that has announced the end of its program.
+func (s *Socket) HandleFarewell() {
+	s.closeSocket(&nodewire.Forward{ClosedByPeer: true, HasFarewell: true})
 }
 
 // Close closes the socket and tells the shard leader. It may be called repeatedly.
-func (s *Socket) Close() { s.closeSocket(false) }
+func (s *Socket) Close() { s.closeSocket(new(nodewire.Forward)) }
 
-func (s *Socket) closeSocket(isClosedByPeer bool) {
+func (s *Socket) closeSocket(notice *nodewire.Forward) {
 	if s.conn == nil {
 		return
 	}
@@ -141,8 +156,8 @@ func (s *Socket) closeSocket(isClosedByPeer bool) {
 		now := s.gateway.config.Clock.Now()
 		s.gateway.removeClientSocket(s, now)
 		s.gateway.capacity.releaseSocket(s, now)
-		s.gateway.enqueueForward(s.route.leader,
-			&nodewire.Forward{Socket: s.identity, Closed: true, ClosedByPeer: isClosedByPeer})
+		notice.Socket, notice.Closed = s.identity, true
+		s.gateway.enqueueForward(s.route.leader, notice)
 	}
 }
 
@@ -175,6 +190,10 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		)
 		return false
 	}
+	if !g.mayRegister(hello.Instance) {
+		s.refuseService(overloadRetryAfter, "a peer whose storage is unreadable can join once every node is upgraded")
+		return false
+	}
 	owner.evictExcessSocket()
 	isReserved := g.capacity.lostSockets[owner.key] != nil
 	if !g.capacity.admitSocket(s, owner.key, hello.SessionKnown, now) {
@@ -198,7 +217,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		Sequence: hello.SocketSequence, SessionKnown: hello.SessionKnown, TokenIssuedAt: claims.IssuedAt.Unix(),
 		Subject: wire.TruncateText(claims.Subject, token.MaxSubjectBytes), StoredVersion: hello.StoredVersion,
 		Site: wire.TruncateText(claims.Site, token.MaxSubjectBytes), DatesStart: hello.DatesStart,
-		StoredCreatedAtMs: hello.StoredCreatedAtMs,
+		StoredCreatedAtMs: hello.StoredCreatedAtMs, IsTokenExternal: !claims.IsFromCluster,
 	}
 	if !hello.SessionKnown {
 		s.identity.Shedding = g.overload.getShedding(now)
@@ -244,6 +263,9 @@ func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if message.Error != nil {
 		s.closeWithError(message.Error)
 		return
+	}
+	if message.Signal != nil {
+		s.presence.deliveredAt = s.gateway.config.Clock.Now()
 	}
 	hasGap := message.Update.GetBaseVersion() > s.knownVersion
 	if message.Update != nil {

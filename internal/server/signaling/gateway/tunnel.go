@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/hmac"
 	"errors"
+	"time"
 
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
@@ -42,9 +43,13 @@ func (s *Socket) authenticateHello(message *wire.ClientMessage) (token.Claims, e
 	conn, isTunnel := s.conn.(*tunnelConn)
 	if !isTunnel {
 		claims, err := s.gateway.config.Keys.Verify(message.Hello.Token, s.gateway.config.Clock.GetWallTime())
+		if err == nil {
+			err = selectLeg(&claims, message.Hello)
+		}
 		if s.isBridge && errors.Is(err, token.ErrExpired) {
 			// ErrExpired implies a correct signature.
-			if claims, err := token.ParseUnverified(message.Hello.Token); err == nil && s.resumesWithKey(claims, message) {
+			if claims, err := token.ParseUnverified(message.Hello.Token); err == nil && selectLeg(&claims, message.Hello) == nil &&
+				s.resumesWithKey(claims, message) {
 				return claims, nil
 			}
 		}
@@ -115,7 +120,11 @@ func (s *Socket) openTunnel(sequence uint64, open *wire.TunnelOpen) {
 		s.forwarded.socket.Close()
 	}
 	g := s.gateway
-	claims := token.Claims{SessionID: s.client.key.sessionID, Role: token.RoleField}
+	// A tunnel has no token. The forwarder's shows when the application last authorized the session.
+	claims := token.Claims{
+		SessionID: s.client.key.sessionID, Role: token.RoleField,
+		IssuedAt: time.Unix(s.identity.TokenIssuedAt, 0), IsFromCluster: !s.identity.IsTokenExternal,
+	}
 	if s.client.key.role == token.RoleField {
 		claims.Role = token.RoleExpert
 	}

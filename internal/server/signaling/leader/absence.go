@@ -2,7 +2,7 @@ package leader
 
 import "time"
 
-// A degraded session is absent once a peer is gone rather than cut off. A peer that closed its socket is gone at
+// A degraded session is absent once a peer is gone rather than cut off. A peer that sent a farewell is gone at
 // once. Silence can be an outage, so it stays degraded for long enough to raise an alert and have it handled.
 const (
 	// abandonedTimeout applies while both peers are silent.
@@ -20,7 +20,7 @@ func (s *session) isAbsent(wasAbsent bool, now time.Time) bool {
 	for index := range s.peers {
 		peer := &s.peers[index]
 		silentSince := selectLater(peer.heardAt, s.loadedAt)
-		if peer.hasClosedSocket || s.hasPassed(silentSince.Add(awaitedTimeout), now) {
+		if peer.hasFarewell || s.hasPassed(silentSince.Add(awaitedTimeout), now) {
 			return true
 		}
 		isAbandoned = isAbandoned && s.hasPassed(silentSince.Add(abandonedTimeout), now)

@@ -12,7 +12,7 @@ import (
 func TestClosedTabIsAbsentUntilBothPeersAreBack(t *testing.T) {
 	f := newFixture(t, Policy{})
 	field, _ := f.joinSession()
-	field.socket.HandleClose()
+	field.socket.HandleFarewell()
 	f.advanceTime(degradedTimeout)
 	require.Equal(t, []wire.Status{wire.Status_RECOVERING, wire.Status_ABSENT}, f.listAnnouncedStatuses())
 	f.electLeader(sessionShard, 2)

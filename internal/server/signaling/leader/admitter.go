@@ -19,12 +19,14 @@ const (
 	minReportedWait = 100 * time.Millisecond
 )
 
-// admitter is the admission leader for one term of nodewire.AdmissionShard.
+// admitter is the admission leader for one term of its shard. It grants only while a majority of shards endorses that one.
 type admitter struct {
 	shard         *shard
 	queue         *admission.Queue
 	isConfirming  bool
 	confirmations confirmationHistory
+	endorsements  endorsementTally
+	longLease     longLease
 }
 
 func newAdmitter(led *shard) *admitter {
@@ -32,10 +34,35 @@ func newAdmitter(led *shard) *admitter {
 	if err != nil {
 		panic(err) // New has validated the configuration.
 	}
-	return &admitter{shard: led, queue: queue}
+	a := &admitter{shard: led, queue: queue, endorsements: newEndorsementTally(led), longLease: newLongLease(led)}
+	a.resetBudget(led.config.Clock.Now())
+	return a
 }
 
+// resetBudget starts an empty budget at now or, if that is later, when the predecessor must have stopped.
+func (a *admitter) resetBudget(now time.Time) {
+	a.queue.ResetBudget(selectLater(now, a.longLease.inheritedUntil))
+}
+
+// handleEndorsements does nothing if a is nil.
+func (a *admitter) handleEndorsements(reply *nodewire.EndorsementReply, now time.Time) {
+	if a == nil {
+		return
+	}
+	if tickets := a.shard.config.RelayTickets; tickets != nil {
+		tickets.AddShares(reply.RelayShares)
+	}
+	wasEndorsed := a.endorsements.isEndorsed(now)
+	if a.endorsements.recordReply(reply); !wasEndorsed && a.endorsements.isEndorsed(now) {
+		a.resetBudget(now)
+	}
+}
+
+// handleRequest does nothing if a is nil.
 func (a *admitter) handleRequest(from core.NodeID, request *nodewire.AdmissionRequest) {
+	if a == nil {
+		return
+	}
 	if request.Cancel {
 		a.queue.Cancel(request.SessionId)
 		return
@@ -56,7 +83,7 @@ func (a *admitter) handleRequest(from core.NodeID, request *nodewire.AdmissionRe
 // grantIfDue grants one batch after a majority has confirmed this node's leadership.
 func (a *admitter) grantIfDue(startedAt time.Time) {
 	isDistant := a.confirmations.isDistant()
-	if isDistant {
+	if a.longLease.updateRecord(startedAt); isDistant || a.longLease.isValid(startedAt) {
 		a.grantBatch(startedAt)
 	}
 	readyAt, isWaiting := a.queue.NextAdmitTime()
@@ -68,16 +95,25 @@ func (a *admitter) grantIfDue(startedAt time.Time) {
 		if a.isConfirming = false; isConfirmed {
 			now := a.shard.config.Clock.Now()
 			a.confirmations.recordConfirmation(startedAt, now, a.shard.config.HasRegion)
+			a.longLease.recordConfirmation(now, a.confirmations.isValid(now))
 			a.grantBatch(now)
 		}
 	})
 }
 
+// mayGrant reports whether no later admitter, of this shard or of another, can grant at now.
+func (a *admitter) mayGrant(now time.Time) bool {
+	return (a.confirmations.isValid(now) || a.longLease.isValid(now)) && a.endorsements.isEndorsed(now)
+}
+
 func (a *admitter) grantBatch(now time.Time) {
-	if !a.confirmations.isValid(now) {
+	if !a.mayGrant(now) {
 		return
 	}
 	leader := a.shard.leader
+	if tickets := leader.config.RelayTickets; tickets != nil {
+		a.queue.SetWithheld(tickets.CountUnlentShares())
+	}
 	for _, grant := range a.queue.Admit(now) {
 		leader.admissionCount++
 		a.sendDecision(

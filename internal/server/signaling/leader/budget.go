@@ -117,7 +117,7 @@ func (s *session) chargePath(request *wire.Request) {
 func (s *session) estimateWork(request *wire.Request) int {
 	work := commandWork + 2*request.SizeVT() + transferWork*s.shard.registry.CountUnfinishedTransfers(s.state)
 	work += changeWork * len(request.GetChangeTransfers().GetChanges())
-	if count := len(request.GetRecordFreezes().GetFreezes()); count > 0 {
+	if count := max(len(request.GetRecordFreezes().GetFreezes()), len(request.GetRecordFreezes().GetEvidence().GetObservations())); count > 0 {
 		work += freezeWork * count * min(int(s.state.Freezes.GetCount())+count, wire.MaxFreezeCount)
 	}
 	if s.state.HasEnded() || request.GetConfirmTransfers() != nil {

@@ -16,17 +16,27 @@ func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
 	}
 	sendResult := func(isConfirmed bool) {
 		if isConfirmed {
-			s.sendCallResult(caller, call)
+			s.sendCallResult(caller, call, s.buildCallResult)
 		}
 	}
 	command := &registry.Command{SessionId: call.SessionId}
 	switch call.Operation {
 	case nodewire.Operation_CREATE_SESSION:
-		command.Create = !s.refusesSession(call.SessionId)
+		command.Create = s.findSessionRefusal(call.SessionId) == ""
 	case nodewire.Operation_END_SESSION:
 		command.End = wire.Reason_OPERATOR_ENDED
 	case nodewire.Operation_RESTORE_SHARD:
 		s.restoreChunk(caller, call)
+		return
+	case nodewire.Operation_CHANGE_CALL:
+		s.changeCall(caller, call)
+		return
+	case nodewire.Operation_SUMMARIZE_FREEZES:
+		s.confirmLeadership(func(isConfirmed bool) {
+			if isConfirmed {
+				s.leader.freezeScans.handleCall(s, caller, call)
+			}
+		})
 		return
 	default:
 		s.confirmLeadership(sendResult)
@@ -84,6 +94,10 @@ func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
 	switch call.Operation {
 	case nodewire.Operation_LIST_SESSIONS:
 		s.listSessions(call.Query, result)
+	case nodewire.Operation_INSPECT_CALL:
+		result.Calls = s.inspectCall(call.CallChange.GetCallId())
+	case nodewire.Operation_LIST_CALLS:
+		result.Calls = s.listCalls(call.Query)
 	case nodewire.Operation_COUNT_SESSIONS:
 		result.StatusCounts = s.countStatuses()
 	case nodewire.Operation_BACK_UP_SHARD:
@@ -99,14 +113,15 @@ func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
 
 func (s *session) buildSummary() *nodewire.SessionSummary {
 	grant := s.state.Grant
-	latestFreeze, isFrozen := s.getLatestFreeze()
+	latestFreeze, isFrozen := s.freezes.findLatestFreeze(s)
 	return &nodewire.SessionSummary{
 		Id: s.state.Id, Status: s.status, Reason: s.reason, Epoch: grant.Epoch, Step: grant.Step,
 		ActivePathKind: grant.FindPath(wire.PathID(grant.ActivePath)).GetKind(), CreatedAtMs: s.state.CreatedAtMs,
 		FieldSubject: s.state.Field.GetSubject(), ExpertSubject: s.state.Expert.GetSubject(),
 		LatestFreeze: latestFreeze, IsFrozen: isFrozen,
 		FreezeCount: s.state.Freezes.GetCount(), FrozenMs: s.state.Freezes.GetTotalMs(),
-		LongestFreezeMs: s.getLongestFreezeMs(), Site: s.getSite(),
+		LongestFreezeMs: max(s.state.GetLongestFreezeMs(), latestFreeze.GetDurationMs()), Site: s.state.GetSite(),
+		IsCaptureUnverified: !s.state.HasEnded() && s.getPeer(wire.Role_FIELD).report.GetIsCaptureUnverified(),
 	}
 }
 
@@ -125,7 +140,7 @@ func (s *session) buildDetail() *nodewire.SessionDetail {
 			Role:      role,
 			Reachable: s.isReachable(role, now),
 			Gateway:   uint64(s.getPeer(role).socket.gateway),
-			Report:    s.getReport(role, now),
+			Report:    s.getCurrentReport(role, now),
 			Location:  s.getLocation(role),
 		})
 	}

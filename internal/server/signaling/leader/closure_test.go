@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/registrytest"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -22,7 +23,7 @@ func TestClosedTabOutlastsAChangeOfLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, Policy{})
 			field, expert := f.joinSession()
-			expert.socket.HandleClose()
+			expert.socket.HandleFarewell()
 			f.advanceTime(time.Second)
 			f.electLeader(sessionShard, 2)
 			test.returnPeer(f, expert)
@@ -31,4 +32,44 @@ func TestClosedTabOutlastsAChangeOfLeader(t *testing.T) {
 			require.Equal(t, test.expected, field.getServerStatus())
 		})
 	}
+}
+
+func TestClosureWithoutAFarewellIsDegraded(t *testing.T) {
+	f := newFixture(t, Policy{})
+	field, _ := f.joinSession()
+	field.socket.HandleClose()
+	f.advanceTime(degradedTimeout)
+	for range 2 {
+		summary := f.inspectSession(field.sessionID).Summary
+		require.Equal(t, wire.Status_DEGRADED, summary.Status)
+		require.Equal(t, wire.Reason_CONNECTION_CLOSED, summary.Reason)
+		f.electLeader(sessionShard, 2)
+	}
+}
+
+func TestEveryClosureIsAFarewellWhileANodeOfAnEarlierReleaseRuns(t *testing.T) {
+	f := newFixture(t, Policy{})
+	f.leaders[1].HandleFormat(farewellFormat - 1)
+	field, _ := f.joinSession()
+	field.socket.HandleClose()
+	f.advanceTime(degradedTimeout)
+	require.Equal(t, wire.Status_ABSENT, field.getServerStatus())
+}
+
+func TestPeerHasNoReportOnceItsSocketOrItsSessionHasEnded(t *testing.T) {
+	f := newFixture(t, Policy{})
+	field, _ := f.joinSession()
+	field.socket.HandleClose()
+	f.advanceTime(time.Second)
+	peers := f.inspectSession(field.sessionID).Peers
+	require.False(t, peers[0].Reachable)
+	require.Nil(t, peers[0].Report)
+	require.Equal(t, wire.Status_HEALTHY, peers[1].Report.GetStatus())
+
+	f.connectPeer(field.sessionID, token.RoleField).submitRequest(
+		registrytest.NewIntent(&wire.Intent{Generation: 2, Sequence: 1, Left: true}))
+	f.advanceTime(time.Second)
+	ended := f.inspectSession(field.sessionID)
+	require.Equal(t, wire.Status_ENDED, ended.Summary.Status)
+	require.Nil(t, ended.Peers[1].Report)
 }

@@ -51,6 +51,7 @@ type Relays interface {
 	ListSTUNURLs(regions []string) []string
 	ListRelays() []pool.Status
 	ReportFailure(relayID string)
+	ReportComplaint(relayID string)
 	AcquireShard(shard core.ShardID, term uint64, reservations []pool.Reservation) Reservations
 }
 
@@ -108,7 +109,9 @@ type Config struct {
 	Log        Log
 	Network    nodewire.Network
 	Relays     Relays
-	Clock      nodewire.Clock
+	// RelayTickets may be nil. Peers then get no tickets, and relays no share of the budget.
+	RelayTickets RelayTickets
+	Clock        nodewire.Clock
 	// SharedClock is also the gateway's. It may be nil.
 	SharedClock *nodewire.SharedClock
 	// MayHaveLostCommits is set after a restore, and with [core.Options.AssumeDiskIntact].
@@ -117,6 +120,8 @@ type Config struct {
 	HasRegion bool
 	// IsSaturated, if set, reports whether the node is short of CPU. Its shards then start fewer Raft rounds.
 	IsSaturated func() bool
+	// GetNodeDelay, if set, returns how long input has recently waited for the CPU.
+	GetNodeDelay func() time.Duration
 	// Random supplies relay credentials and must not fail.
 	Random io.Reader
 	// OnEvent, if set, receives the events of the led shards. It must not block.

@@ -47,6 +47,9 @@ type fixture struct {
 	losesForwards                       bool
 	forwardCount, admissionRequestCount int
 
+	// divertMessage, if set, takes the gateway's messages in place of the leader.
+	divertMessage func(*nodewire.LeaderMessage)
+
 	commitCount, sessionCount int
 	events                    []Event
 	callResult                *nodewire.CallResult
@@ -56,19 +59,21 @@ func newFixture(t testing.TB, policy Policy) *fixture {
 	keys, err := token.NewKeySet(token.Key{ID: "test", Secret: make([]byte, token.MinSecretBytes)})
 	require.NoError(t, err)
 	f := &fixture{t: t, now: time.Unix(1e9, 0), keys: keys, leaders: map[core.NodeID]*Leader{}, relays: newFakeRelays()}
+	sharedClock := nodewire.NewSharedClock(f)
 	f.gateway = gateway.New(
-		gateway.Config{ShardCount: shardCount, Keys: keys, Network: fakeNode{f, gatewayNode}, Clock: f},
+		gateway.Config{ShardCount: shardCount, Keys: keys, Network: fakeNode{f, gatewayNode}, Clock: f, SharedClock: sharedClock},
 	)
 	for _, id := range []core.NodeID{1, 2} {
 		f.leaders[id], err = New(Config{
-			Policy:     policy,
-			ShardCount: shardCount,
-			Log:        fakeNode{f, id},
-			Network:    fakeNode{f, id},
-			Relays:     f.relays,
-			Clock:      f,
-			Random:     rand.NewChaCha8([32]byte{byte(id)}),
-			OnEvent:    func(event Event) { f.events = append(f.events, event) },
+			Policy:      policy,
+			ShardCount:  shardCount,
+			Log:         fakeNode{f, id},
+			Network:     fakeNode{f, id},
+			Relays:      f.relays,
+			Clock:       f,
+			SharedClock: sharedClock,
+			Random:      rand.NewChaCha8([32]byte{byte(id)}),
+			OnEvent:     func(event Event) { f.events = append(f.events, event) },
 		})
 		require.NoError(t, err)
 		f.leaders[id].HandleFormat(core.MaxFormatVersion)
@@ -179,6 +184,10 @@ func (n fakeNode) Send(to mesh.NodeID, channel mesh.Channel, payload []byte) boo
 			n.forwardCount += len(message.Forwards)
 			if message.AdmissionRequest != nil {
 				n.admissionRequestCount++
+			}
+			if n.divertMessage != nil && n.id == gatewayNode {
+				n.divertMessage(message)
+				return true
 			}
 			n.tasks = append(n.tasks, func() { n.leaders[to].HandleMessage(n.id, message) })
 		}

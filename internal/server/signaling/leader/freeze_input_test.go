@@ -22,7 +22,6 @@ func TestFreezeKeepsItsDurationAfterTheClocksStepBack(t *testing.T) {
 		f.advanceTime(25 * time.Second)
 		if changesLeader {
 			f.wallOffset -= time.Minute
-			f.advanceTime(time.Minute)
 			f.electLeader(sessionShard, 2)
 		}
 		require.Equal(t, wire.Result_APPLIED, expert.reportFreezes(expert.newFreeze(duration)))
@@ -60,7 +59,7 @@ func TestFreezesNameRelaysWhoseIDsShareALongPrefix(t *testing.T) {
 			require.Equal(t, prefixSize < wire.MaxFreezeSize, expert.listFreezes()[index].RouteBefore.RelayId == id)
 		}
 		var names []string
-		for _, group := range f.leaders[1].GetFreezeTrend().Summarize(f.now, 2).Groups {
+		for _, group := range f.summarizeFreezes(2).Groups {
 			if group.Dimension == nodewire.FreezeDimension_BY_RELAY {
 				names = append(names, group.Name)
 			}

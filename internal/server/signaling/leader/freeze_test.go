@@ -102,26 +102,35 @@ func TestFreezeThatIsOpenAtTheEndIsRecordedOnce(t *testing.T) {
 		}
 		freezes := field.listFreezes()
 		require.Len(t, freezes, 1, reportTime)
-		require.Equal(t, reportTime != "before the end", freezes[0].Estimated)
+		require.Equal(t, reportTime == "never", freezes[0].Estimated)
+		require.Equal(t, reportTime == "after the end", freezes[0].Revision == 1)
 		require.EqualValues(t, 40_000, f.leaders[1].GetStats().UnfinishedFreezes.TotalMs)
 	}
 }
 
 func TestFreezeSpansExpertRestartAndFailover(t *testing.T) {
-	f := newFixture(t, Policy{})
-	field, expert := f.stallSession(10 * time.Second)
-	expert.isSilent = true
-	f.electLeader(sessionShard, 2)
-	f.advanceTime(20 * time.Second)
-	restarted := f.connectPeer(field.sessionID, token.RoleExpert)
-	restarted.submitRequest(registrytest.NewJoin())
-	f.waitForEpoch(restarted, 3)
-	restarted.submitRequest(registrytest.NewCompletion(restarted.grant.PreferredPath))
-	restarted.sendReport(wire.Status_HEALTHY)
-	freezes := field.listFreezes()
-	require.Len(t, freezes, 1)
-	require.InDelta(t, 30_000, freezes[0].DurationMs, 200)
-	require.True(t, freezes[0].Estimated && !freezes[0].Unfinished)
+	for _, seconds := range [][2]time.Duration{{10, 10}, {10, 20}, {12, 10}, {12, 20}} {
+		f, stall, silence := newFixture(t, Policy{}), seconds[0]*time.Second, seconds[1]*time.Second
+		field, expert := f.stallSession(stall)
+		expert.isSilent = true
+		f.electLeader(sessionShard, 2)
+		f.advanceTime(silence)
+		restarted := f.connectPeer(field.sessionID, token.RoleExpert)
+		restarted.submitRequest(registrytest.NewJoin())
+		f.waitForEpoch(restarted, 3)
+		restarted.submitRequest(registrytest.NewCompletion(restarted.grant.PreferredPath))
+		restarted.sendReport(wire.Status_HEALTHY)
+		f.advanceTime(freezeEndDelay + time.Second)
+		freezes, absences := field.listFreezes(), f.inspectSession(field.sessionID).State.Freezes.Absences
+		require.Len(t, freezes, 1)
+		require.True(t, freezes[0].Estimated && freezes[0].IsApproximate, "nobody observed the silence")
+		totalMs, isAbsence := freezes[0].DurationMs, silence > wire.MaxReloadDuration
+		if require.Equal(t, isAbsence, freezes[0].Unfinished); isAbsence {
+			require.Len(t, absences, 1)
+			totalMs += absences[0].DurationMs
+		}
+		require.InDelta(t, (stall + silence).Milliseconds(), totalMs, 200)
+	}
 }
 
 func TestSignalingOutageOfWorkingCallIsNoFreeze(t *testing.T) {

@@ -18,12 +18,12 @@ const (
 )
 
 // sendCallResult answers a call. A large result takes a connection of its own, and the caller's repetitions do not queue copies behind it.
-func (s *shard) sendCallResult(caller core.NodeID, call *nodewire.Call) {
+func (s *shard) sendCallResult(caller core.NodeID, call *nodewire.Call, buildResult func(*nodewire.Call) *nodewire.CallResult) {
 	now := s.config.Clock.Now()
 	if now.Before(s.resultDeadlines[call.Id]) {
 		return
 	}
-	payload, _ := (&nodewire.GatewayMessage{CallResult: s.buildCallResult(call)}).MarshalVT() // It has no failure case.
+	payload, _ := (&nodewire.GatewayMessage{CallResult: buildResult(call)}).MarshalVT() // It has no failure case.
 	channel := nodewire.GatewayChannel
 	if len(payload) >= largeResultSize && call.AcceptsResultChannels {
 		channel = nodewire.LargeResultChannel

@@ -1,7 +1,7 @@
 // Package leader does the work of the shards that one node leads: it proposes the
 // peers' requests, pushes the results, enforces deadlines, holds health leases,
-// obtains admission and places relay paths. The leader of
-// [nodewire.AdmissionShard] also owns the admission queue.
+// obtains admission and places relay paths. The leader of the
+// shard that a majority of shards endorses also owns the admission queue.
 //
 // It has no I/O or goroutines. All calls, including the log's callbacks and state
 // machine calls, must come from one goroutine.
@@ -11,12 +11,12 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/admission"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication/core"
-	"github.com/galewright/galewright/internal/server/signaling/freezetrend"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -32,12 +32,17 @@ const (
 type Leader struct {
 	config   Config
 	replicas []replica // indexed by shard
-	// admitter is nil unless this node leads nodewire.AdmissionShard.
+	// admitter is nil unless this node leads endorser.shard.
 	admitter *admitter
+	endorser endorser
 	relays   relayMonitor
+	// joinsDrainAt is the latest time at which the admission leader has expected to grant a join of this node.
+	joinsDrainAt time.Time
 	// formatVersion is the registry format that all nodes support, and that of this node's commands.
 	formatVersion uint32
-	steadyClock   nodewire.SteadyClock
+	// sharedFormat is formatVersion for other goroutines.
+	sharedFormat atomic.Uint32
+	steadyClock  nodewire.SteadyClock
 	// clockCorrectedAt holds when each gateway was last sent a reading of steadyClock.
 	clockCorrectedAt map[core.NodeID]time.Time
 	// isRestoreImpossible is set once another leader has said so. It was last asked at restoreQueriedAt.
@@ -47,7 +52,7 @@ type Leader struct {
 	attemptCounts                       [stepCount]uint64
 	admissionCount, refusalCount        uint64
 	recoveredFreezes, unfinishedFreezes *nodewire.FreezeHistogram
-	freezeTrend                         freezetrend.Trend
+	freezeScans                         freezeScanner
 }
 
 type replica struct {
@@ -76,12 +81,14 @@ func New(config Config) (*Leader, error) {
 	}
 	config.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Leader{
+	l := &Leader{
 		config: config, replicas: make([]replica, config.ShardCount), formatVersion: core.MinFormatVersion,
 		steadyClock: nodewire.NewSteadyClock(config.Clock), clockCorrectedAt: map[core.NodeID]time.Time{},
 		relays:           relayMonitor{isolatedAt: config.Clock.Now()},
 		recoveredFreezes: nodewire.NewFreezeHistogram(), unfinishedFreezes: nodewire.NewFreezeHistogram(),
-	}, nil
+	}
+	l.endorser = endorser{leader: l, shards: make([]shardHistory, config.ShardCount)}
+	return l, nil
 }
 
 // NewStateMachine is the value for [core.Options.NewStateMachine].
@@ -98,7 +105,16 @@ func (l *Leader) NewRollbackCommand(id core.ShardID) []byte {
 }
 
 // HandleFormat is the value for [core.Options.OnFormat].
-func (l *Leader) HandleFormat(version uint32) { l.formatVersion = version }
+func (l *Leader) HandleFormat(version uint32) {
+	l.formatVersion = version
+	l.sharedFormat.Store(version)
+}
+
+// GetFormat returns the last value of HandleFormat. It is safe for concurrent use.
+func (l *Leader) GetFormat() uint32 { return l.sharedFormat.Load() }
+
+// HandleReelection is the value for [core.Options.OnReelection].
+func (l *Leader) HandleReelection(id core.ShardID) { l.endorser.shards[id].isReelected = true }
 
 // HandleLeadership is the value for [core.Options.OnLeadership].
 func (l *Leader) HandleLeadership(id core.ShardID, term uint64, isLeader bool) {
@@ -108,17 +124,13 @@ func (l *Leader) HandleLeadership(id core.ShardID, term uint64, isLeader bool) {
 		replica.led.registry.SetManualPacking(false)
 		replica.led = nil
 	}
-	if id == nodewire.AdmissionShard {
-		l.admitter = nil
-	}
-	if !isLeader {
+	if l.updateAdmitter(); !isLeader {
 		return
 	}
 	replica.led = newShard(l, id, term, replica.registry)
 	replica.led.markRollbackOnce()
-	if id == nodewire.AdmissionShard {
-		l.admitter = newAdmitter(replica.led)
-	}
+	l.endorser.handleLeadership(replica.led)
+	l.updateAdmitter()
 	for _, message := range replica.backlog {
 		message.handle(replica.led)
 	}
@@ -129,9 +141,28 @@ func (l *Leader) HandleLeadership(id core.ShardID, term uint64, isLeader bool) {
 // new admission leader the queue entries of the led shards.
 func (l *Leader) HandleLeaderChange(id core.ShardID, node core.NodeID) {
 	l.replicas[id].leaderID = node
-	if id != nodewire.AdmissionShard || node == 0 {
+	if node == 0 {
 		return
 	}
+	if l.admitter != nil {
+		l.admitter.endorsements.nextRequestAt = time.Time{}
+	}
+	if id == l.endorser.shard {
+		l.resubmitTickets()
+	}
+}
+
+// updateAdmitter follows each change of endorser.shard or of its leadership.
+func (l *Leader) updateAdmitter() {
+	if led := l.replicas[l.endorser.shard].led; led == nil {
+		l.admitter = nil
+	} else if l.admitter == nil || l.admitter.shard != led {
+		l.admitter = newAdmitter(led)
+		l.admitter.endorsements.requestIfDue(l.config.Clock.Now())
+	}
+}
+
+func (l *Leader) resubmitTickets() {
 	now := l.config.Clock.Now()
 	for led := range l.iterateLedShards {
 		for _, session := range sortSessions(led.submitted) {
@@ -146,9 +177,10 @@ func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage
 	delay := l.measureTransit(from, message.SentAt, now)
 	message.AddForwardDelay(delay)
 	for _, forward := range message.Forwards {
-		l.dispatchMessage(
-			l.getShardID(forward.Socket.GetSessionId()), now, func(s *shard) { s.handleForward(from, forward, now) },
-		)
+		l.dispatchMessage(l.getShardID(forward.Socket.GetSessionId()), now, func(s *shard) {
+			s.addStartDelay(forward, delay, now)
+			s.handleForward(from, forward, now)
+		})
 	}
 	for _, renewals := range message.Renewals {
 		if int(renewals.Shard) < len(l.replicas) {
@@ -162,7 +194,13 @@ func (l *Leader) HandleMessage(from core.NodeID, message *nodewire.LeaderMessage
 	}
 	l.handleRestoreQuery(from, message)
 	if request := message.AdmissionRequest; request != nil {
-		l.dispatchMessage(nodewire.AdmissionShard, now, func(*shard) { l.admitter.handleRequest(from, request) })
+		l.dispatchMessage(l.endorser.shard, now, func(*shard) { l.admitter.handleRequest(from, request) })
+	}
+	if request := message.EndorsementRequest; request != nil && int(request.Shard) < len(l.replicas) {
+		l.endorser.handleRequest(from, request, now)
+	}
+	if reply := message.EndorsementReply; reply != nil {
+		l.admitter.handleEndorsements(reply, now)
 	}
 	// A decision that was delayed past the end of its sender's leadership is void.
 	if decision := message.AdmissionDecision; decision != nil && from == l.getAdmissionLeader() {
@@ -194,9 +232,11 @@ func (l *Leader) Tick() {
 			led.updateRetirements(now)
 		}
 	}
-	if l.admitter != nil {
+	if l.endorser.handleTick(now); l.admitter != nil {
+		l.admitter.endorsements.requestIfDue(now)
 		l.admitter.grantIfDue(now)
 	}
+	l.freezeScans.handleTick(now)
 }
 
 // IsLeading reports whether this node leads a shard in term.
@@ -250,5 +290,5 @@ func (l *Leader) getShardID(sessionID string) core.ShardID {
 }
 
 func (l *Leader) getAdmissionLeader() core.NodeID {
-	return l.replicas[nodewire.AdmissionShard].leaderID
+	return l.replicas[l.endorser.shard].leaderID
 }

@@ -24,27 +24,34 @@ func (s *shard) listSessions(request *nodewire.ListQuery, result *nodewire.CallR
 	}
 	page := sessionindex.SelectPage(query, s.index, s.registry.GetPackedIndex())
 	for _, row := range page.Rows {
-		listed := s.sessions[row.ID]
-		if listed == nil {
-			state := s.registry.GetSessionWithoutTransfers(row.ID)
-			listed = &session{shard: s, state: state, status: wire.Status_ENDED, reason: state.EndReason}
-		}
-		summary := listed.buildSummary()
+		summary := s.viewSession(row.ID).buildSummary()
 		summary.SortKey = query.GetSortKey(row)
 		result.Summaries = append(result.Summaries, summary)
 	}
 	result.Next = page.Next
 }
 
-// updateRow keeps the session's entry in the shard's index current.
-func (s *session) updateRow(now time.Time) {
+// viewSession returns a session for reading, without unpacking it, or nil. A packed one lacks its transfers.
+func (s *shard) viewSession(id string) *session {
+	if loaded := s.sessions[id]; loaded != nil {
+		return loaded
+	}
+	state := s.registry.GetSessionWithoutTransfers(id)
+	if state == nil {
+		return nil
+	}
+	return &session{shard: s, state: state, status: wire.Status_ENDED, reason: state.EndReason}
+}
+
+// updateRow keeps the session's entry in the shard's index current. open is its freeze in progress, or nil.
+func (s *session) updateRow(open *wire.Freeze, now time.Time) {
 	row := s.state.BuildRow(s.status)
 	freeze, isOpen := s.state.Freezes.GetLatest(), false
-	if open := s.estimateOpenFreeze(); open != nil {
+	if open != nil {
 		isGrowing := !s.getPeer(wire.Role_EXPERT).hasClosedSocket
-		if s.state.ExcludeRecorded(open) {
+		if open.DurationMs >= nodewire.ToMilliseconds(wire.MinFreezeDuration) {
 			freeze, isOpen = open, isGrowing
-		} else if isGrowing && open.DurationMs < nodewire.ToMilliseconds(wire.MinFreezeDuration) {
+		} else if isGrowing {
 			s.shard.timers.Schedule(&s.timer, now.Add(wire.MinFreezeDuration-nodewire.ToDuration(open.DurationMs)))
 		}
 	}

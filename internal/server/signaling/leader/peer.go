@@ -34,18 +34,19 @@ type peer struct {
 	reportedAt  time.Time
 	// evidenceAgeMs is the age of the evidence for report at reportedAt.
 	evidenceAgeMs uint32
-	// pictureShownAt is the newest picture that report knows of; zero if it has no date.
-	pictureShownAt time.Time
 	// reportNumber is that of report on socket.
 	reportNumber uint32
-	// hasClosedSocket is true if the instance closed its last socket itself, as when its tab or process ends.
-	hasClosedSocket bool
+	// hasClosedSocket is true if the instance's last socket was closed from its end: by the end of its tab or
+	// process, or by a middlebox. hasFarewell is true if the instance has also announced that.
+	hasClosedSocket, hasFarewell bool
 	// closedAt is when its socket last closed.
 	closedAt time.Time
 	// closureSentTo is the socket that was told that the other peer has closed, until it is told of its return.
 	closureSentTo socketAddress
 	// isStoringStart is true while the instance's start time is being committed.
 	isStoringStart bool
+	// remeasurement concerns an instance that would replace this one.
+	remeasurement remeasurement
 }
 
 func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
@@ -55,6 +56,13 @@ func (s *shard) deliver(socket socketAddress, delivery *nodewire.Delivery) {
 
 func (s *shard) sendError(socket socketAddress, code wire.ErrorCode, message string) {
 	s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{Code: code, Message: message}}})
+}
+
+// sendRefusal passes on the error of result. The registry answers TOKEN_EXPIRED only for a revoked token.
+func (s *shard) sendRefusal(socket socketAddress, result registry.Result) {
+	s.deliver(socket, &nodewire.Delivery{Message: &wire.ServerMessage{Error: &wire.SocketError{
+		Code: result.Error, Message: result.Message, IsTokenRevoked: result.Error == wire.ErrorCode_TOKEN_EXPIRED,
+	}}})
 }
 
 // handleForward serves a current instance from memory, and registers any other first.
@@ -72,8 +80,8 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 		isShed(s.registry.GetSession(identity.SessionId), nodewire.Shedding_SHED_UNJOINED) {
 		return // The gateway repeats the forward, and soon knows the demand.
 	}
-	if !identity.SessionKnown && s.refusesSession(identity.SessionId) {
-		s.sendError(socket, wire.ErrorCode_NODE_OVERLOADED, shardFullMessage)
+	if cause := s.findSessionRefusal(identity.SessionId); cause != "" && !identity.SessionKnown {
+		s.sendError(socket, wire.ErrorCode_NODE_OVERLOADED, cause)
 		return
 	}
 	tokenAge := s.config.Clock.GetWallTime().Sub(time.Unix(identity.TokenIssuedAt, 0))
@@ -104,7 +112,7 @@ func (s *shard) handleForward(gateway core.NodeID, forward *nodewire.Forward, re
 				FinalTransfers:       s.registry.ListFinalTransfers(identity.SessionId),
 			}}})
 		case result.Error != wire.ErrorCode_NO_ERROR:
-			s.sendError(socket, result.Error, result.Message)
+			s.sendRefusal(socket, result)
 		default:
 			s.serveForward(socket, forward, receivedAt)
 		}
@@ -127,9 +135,10 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 		return false
 	}
 	isCurrent := session.state.IsCurrentInstance(identity.Role, identity.Instance.GetId())
-	// An ended session is served without the registration that would check this.
-	if !isCurrent && session.state.MinTokenIssuedAt != 0 && identity.TokenIssuedAt < session.state.MinTokenIssuedAt {
-		s.sendError(socket, wire.ErrorCode_TOKEN_EXPIRED, "the token belongs to an earlier session with this ID, which has ended")
+	tokenResult := s.registry.CheckToken(session.state, identity.TokenIssuedAt, s.getTokenMargin(identity))
+	// The token of an earlier session neither reads nor ends this one.
+	if !isCurrent && tokenResult.IsOfEarlierSession() {
+		s.sendRefusal(socket, tokenResult)
 		return true
 	}
 	isAhead := session.state.HasLost(forward.KnownVersion, forward.Report.GetEpoch())
@@ -144,6 +153,12 @@ func (s *shard) serveForward(socket socketAddress, forward *nodewire.Forward, re
 	switch {
 	case isRolledBack && !session.state.HasEnded():
 		s.endRolledBackSession(socket, forward, receivedAt)
+		return true
+	case isCurrent && session.state.AwaitsReturn(identity.Role) && !forward.Closed:
+		if tokenResult.Error == wire.ErrorCode_NO_ERROR {
+			return false
+		}
+		s.sendRefusal(socket, tokenResult)
 		return true
 	case isCurrent:
 		session.handleForward(socket, forward, receivedAt)
@@ -182,9 +197,8 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	role := forward.Socket.Role
 	sender := s.getPeer(role)
 	if forward.Closed {
-		sender.hasClosedSocket = sender.hasClosedSocket || forward.ClosedByPeer && sender.socket == socket
 		if sender.socket == socket {
-			sender.closedAt = receivedAt
+			s.recordClosure(sender, forward, receivedAt)
 		}
 		s.closeSocket(sender, socket)
 		return
@@ -195,6 +209,7 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	if forward.Socket.DatesStart && s.needsStartTime(role) {
 		s.storeStartTime(socket, forward, receivedAt)
 	}
+	s.recordOpenedStore(forward, receivedAt)
 	// A request's reply carries the update, and a signal is no occasion for one.
 	needsUpdate := forward.Attach || sender.socket != previousSocket ||
 		len(forward.Requests) == 0 && forward.Signal == nil
@@ -206,6 +221,7 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 		s.handleRequest(newRequest(socket, forward, pending, receivedAt))
 	}
 	if forward.Signal != nil && s.allowSignal(role, forward.Signal) {
+		s.handleComplaint(forward.Signal.FaultyPath, receivedAt)
 		s.forwardSignal(role, forward.Signal)
 	}
 }
@@ -226,14 +242,16 @@ func (s *session) recordForward(p *peer, socket socketAddress, forward *nodewire
 	if p.socket != socket {
 		s.setSocket(p, socket)
 		p.instanceID, p.sequence, p.reportNumber = forward.Socket.Instance.Id, forward.Socket.Sequence, 0
-		p.sentVersion, p.hasClosedSocket = forward.KnownVersion, false
+		p.sentVersion, p.hasClosedSocket, p.hasFarewell = forward.KnownVersion, false, false
 	}
 	// The mesh can deliver a forward after a later one.
 	p.heardAt = selectLater(p.heardAt, receivedAt.Add(-nodewire.ToDuration(forward.SilenceMs)))
-	if forward.Report != nil && forward.ReportNumber >= p.reportNumber {
-		p.report, p.reportedAt = forward.Report, receivedAt.Add(-nodewire.ToDuration(forward.ReportAgeMs))
-		p.reportNumber, p.pictureShownAt = forward.ReportNumber, s.convertPeerTime(forward.PictureTimeMs, p.reportedAt)
-		p.evidenceAgeMs = forward.EvidenceAgeMs
+	reportedAt := receivedAt.Add(-nodewire.ToDuration(forward.ReportAgeMs))
+	isOvertaken := forward.ReportNumber == p.reportNumber && p.reportNumber != 0 && p.reportedAt.Sub(reportedAt) > nodewire.TransitTolerance
+	if forward.Report != nil && forward.ReportNumber >= p.reportNumber && !isOvertaken {
+		p.report, p.reportedAt = forward.Report, reportedAt
+		p.reportNumber, p.evidenceAgeMs = forward.ReportNumber, forward.EvidenceAgeMs
+		s.freezes.handleReport(s, forward.Socket.Role, forward.PictureTimeMs)
 	}
 }
 
@@ -249,10 +267,19 @@ func (s *session) disconnectReplacedPeers() {
 
 func (s *session) isReachable(role wire.Role, now time.Time) bool {
 	peer := s.getPeer(role)
-	return peer.socket.isOpen() && !s.hasPassed(peer.heardAt.Add(reachabilityTimeout), now)
+	return peer.socket.isOpen() && !s.hasPassed(peer.heardAt.Add(s.shard.leader.getReachabilityTimeout()), now)
+}
+
+// getReachabilityTimeout allows for the two hops on which a report waits for a saturated node, this one or a similar one.
+func (l *Leader) getReachabilityTimeout() time.Duration {
+	return reachabilityTimeout + 2*l.getNodeDelay()
 }
 
 func (s *session) forwardSignal(sender wire.Role, signal *wire.Signal) {
+	if signal.RequestsTicket {
+		sendRelayTicket(s, sender)
+		return
+	}
 	signal.Descriptions = slices.DeleteFunc(signal.Descriptions, func(description *wire.Description) bool {
 		return s.state.FindPlacement(description.Path) == nil
 	})

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/relay/pool"
@@ -18,6 +19,8 @@ type placementState struct {
 	// hasFailed is true if the newest placement found no relay with capacity.
 	hasFailed bool
 	location  *sessionLocation
+	// complainedAt is when a peer's newest complaint about a relay was counted.
+	complainedAt time.Time
 }
 
 // awaitsRelay reports whether a stalled session, for which the peers report reason, waits for a relay. Each retry
@@ -44,9 +47,16 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 		command.StunUrls = s.shard.config.Relays.ListSTUNURLs(s.listRegions())
 	}
 	if command.Admitted {
-		s.placeRelayPath(command, s.addRegions(pool.Request{
-			Standby: add != nil, IsUrgent: s.needsSpareNow(), Avoid: s.listRelaysInUse(0),
-		}))
+		request := s.addRegions(pool.Request{Standby: add != nil, IsUrgent: s.needsSpareNow(), Avoid: s.listRelaysInUse(0)})
+		if request.Standby {
+			request.Avoid = nil
+			for _, path := range s.listUsableRelayPaths() {
+				request.Avoid = append(request.Avoid, s.state.FindPlacement(path.Id).Config.RelayId)
+			}
+		}
+		command.KeepsThirdRelay = s.shard.leader.keepsThirdRelay()
+		s.spreadOverRegions(command, &request)
+		s.placeRelayPath(command, request)
 	}
 	if begin.GetStep() != wire.Step_RELAY_FALLBACK {
 		return nil
@@ -70,6 +80,11 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 func (s *session) needsSpareNow() bool {
 	now, grant := s.shard.config.Clock.Now(), s.state.Grant
 	return s.isReachable(wire.Role_FIELD, now) && (s.isStalled(now) || grant.FindPath(wire.PathID(grant.ActivePath)).GetRetired())
+}
+
+// awaitsWorkingPath reports whether the session is stalled although its field peer is present.
+func (s *session) awaitsWorkingPath(now time.Time) bool {
+	return s.isStalled(now) && s.isReachable(wire.Role_FIELD, now)
 }
 
 // listRelaysInUse returns the relays of the paths in use, except that of exceptPathID.
@@ -132,7 +147,7 @@ func (s *session) buildReservation() pool.Reservation {
 			Username:    config.Username,
 			Password:    config.Password,
 			Standby:     !path.InUse,
-			PeerAbsent:  s.status == wire.Status_ABSENT,
+			PeerAbsent:  s.isPeerGone(),
 			RateCap:     int64(path.MaxRate),
 			ICEUfrag:    placement.IceUfrag,
 			ICEPassword: placement.IcePassword,

@@ -68,6 +68,9 @@ func (s *session) refusesGrowth(request *wire.Request) bool {
 
 // refusesCommand spares the commands that lead to a session's deletion.
 func (s *shard) refusesCommand(command *registry.Command) bool {
+	if s.defersOwnEvent(command) {
+		return true
+	}
 	if _, packedSize := s.registry.MeasurePackedSessions(); s.loadedSize+packedSize < maxTotalSize || command.SessionId == "" {
 		return false
 	}

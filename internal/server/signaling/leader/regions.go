@@ -44,6 +44,8 @@ type sessionLocation struct {
 	deferredUntil time.Time
 	// relocatedPathID is the newest path that was retired for its distance, and so must not be reinstated.
 	relocatedPathID uint32
+	// misplacedSince is when the session last became a candidate for relocation.
+	misplacedSince time.Time
 }
 
 // relocationState moves a shard's paths back to near relays, as after the return of a region.
@@ -197,33 +199,43 @@ func (s *session) findDistantPath(region string) (distant *wire.Path) {
 		if path.Kind != wire.PathKind_RELAY {
 			continue
 		}
-		relay := s.shard.leader.relays.relays[s.state.FindPlacement(path.Id).Config.RelayId]
 		switch {
 		case path.Retired:
 			return nil
-		case l.getRouteRoundTrip(relay.region) < l.getRouteRoundTrip(region)+minRelocationGain:
+		case l.getRouteRoundTrip(s.getRelayRegion(path)) < l.getRouteRoundTrip(region)+minRelocationGain:
 			hasNearPath = true
 		case distant == nil || !path.InUse:
 			distant = path
 		}
 	}
-	if hasNearPath && !distant.GetInUse() {
+	if hasNearPath && (!distant.GetInUse() || distant.IsDetour && s.leavesDetourItself()) {
 		return nil
 	}
 	return distant
 }
 
+// findMisplacedPath returns the next path to replace so that the session has one in the first of regions and one in
+// another, or nil. A session that lacks its second path gets that first.
+func (s *session) findMisplacedPath(regions []string) *wire.Path {
+	if len(regions) == 0 || s.state.Grant.LacksSecondRelay() {
+		return nil
+	}
+	return cmp.Or(s.findDistantPath(regions[0]), s.findRedundantPath(regions))
+}
+
 // indexRelocation follows each change of the session's paths or location.
 func (s *session) indexRelocation() {
 	l, state := s.placement.location, &s.shard.relocation
-	if l == nil || len(l.regions) == 0 || s.findDistantPath(l.regions[0]) == nil {
+	if l == nil || s.findMisplacedPath(l.regions) == nil {
 		delete(state.candidates, s)
 		return
 	}
 	if state.candidates == nil {
 		state.candidates = map[*session]struct{}{}
 	}
-	state.candidates[s] = struct{}{}
+	if _, isCandidate := state.candidates[s]; !isCandidate {
+		state.candidates[s], l.misplacedSince = struct{}{}, s.shard.config.Clock.Now()
+	}
 }
 
 func (s *session) isRelocated(pathID uint32) bool {
@@ -233,12 +245,17 @@ func (s *session) isRelocated(pathID uint32) bool {
 // planRelocation returns the path that the session should give up now, or nil.
 func (s *session) planRelocation(now time.Time) *wire.Path {
 	l, monitor := s.placement.location, &s.shard.leader.relays
-	index := slices.IndexFunc(l.regions, func(region string) bool { return monitor.acceptsRelocation(region, now) })
-	if index < 0 || now.Sub(l.changedAt) < relocationDelay || s.isMaintaining || len(s.requests) > 0 ||
+	if now.Sub(l.changedAt) < relocationDelay || s.isMaintaining || len(s.requests) > 0 ||
 		!s.isReachable(wire.Role_EXPERT, now) || !s.isReachable(wire.Role_FIELD, now) {
 		return nil
 	}
-	return s.findDistantPath(l.regions[index])
+	misplaced := s.findMisplacedPath(slices.DeleteFunc(slices.Clone(l.regions), func(region string) bool {
+		return !monitor.acceptsRelocation(region, now)
+	}))
+	if misplaced.GetIsDetour() && misplaced.InUse && now.Sub(l.misplacedSince) < detourMoveTimeout {
+		return nil
+	}
+	return misplaced
 }
 
 // relocatePaths retires distant paths, which the expert then replaces as it does those of a draining relay.
@@ -277,8 +294,11 @@ func (s *shard) relocatePaths(now time.Time) {
 // updateRegions follows each poll of the relays.
 func (m *relayMonitor) updateRegions(now time.Time) {
 	previous := m.acceptingSince
-	m.acceptingSince = nil
+	m.acceptingSince, m.spansRegions = nil, false
+	firstRegion := ""
 	for _, relay := range m.relays {
+		firstRegion = cmp.Or(firstRegion, relay.region)
+		m.spansRegions = m.spansRegions || relay.region != "" && relay.region != firstRegion
 		if relay.region == "" || !relay.acceptsRelocation {
 			continue
 		}

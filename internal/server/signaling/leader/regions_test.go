@@ -19,9 +19,11 @@ import (
 type regionalRelays struct{ *fakeRelays }
 
 func (r regionalRelays) Place(request pool.Request) (pool.Placement, error) {
-	for _, region := range request.Regions {
-		if r.getStatus(region).Alive && !slices.Contains(request.Avoid, region) {
-			return pool.Placement{RelayID: region}, nil
+	for _, avoided := range [][]string{append([]string{request.AvoidRegion}, request.Avoid...), nil} {
+		for _, region := range request.Regions {
+			if r.getStatus(region).Alive && !slices.Contains(avoided, region) {
+				return pool.Placement{RelayID: region}, nil
+			}
 		}
 	}
 	return r.fakeRelays.Place(request)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/server/signaling/nodewire"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -23,7 +25,7 @@ func (f *fixture) connectDevice(sessionID string) *fakePeer {
 
 // dateStart states that the instance started age before its socket opened.
 func (p *fakePeer) dateStart(age time.Duration) {
-	p.sendMessage(&wire.ClientMessage{InstanceStartedAtMs: new(-age.Milliseconds())})
+	p.sendStart(age)
 	p.fixture.advanceTime(time.Second)
 }
 
@@ -81,4 +83,89 @@ func TestInstanceThatRegisteredBeforeTheUpgradeIsAskedForItsStart(t *testing.T) 
 	older := f.connectDevice(newer.sessionID)
 	older.dateStart(time.Hour)
 	require.Equal(t, wire.ErrorCode_INSTANCE_REPLACED, older.socketError.GetCode())
+}
+
+// dateStartWithDelay is dateStart with a forward that reaches the leader after delay. Its repetitions are lost.
+func (p *fakePeer) dateStartWithDelay(age, delay time.Duration) {
+	f := p.fixture
+	payload, err := (&wire.ClientMessage{InstanceStartedAtMs: new(-age.Milliseconds())}).MarshalVT()
+	require.NoError(f.t, err)
+	p.socket.HandleMessage(payload)
+	delayed := f.tasks
+	f.tasks, f.losesForwards = nil, true
+	f.advanceTime(delay)
+	f.tasks, f.losesForwards = delayed, false
+	f.runTasks()
+}
+
+func TestDelayedStartOfTheCurrentInstanceDoesNotRefuseALaterOne(t *testing.T) {
+	f := newFixture(t, Policy{})
+	older := f.connectDevice(f.newSessionID())
+	older.dateStartWithDelay(0, 4*time.Second)
+	newer := f.connectDevice(older.sessionID)
+	newer.dateStart(2 * time.Second)
+	require.True(t, newer.isCurrent())
+}
+
+func TestDelayedStartOfAnOlderDeviceDoesNotReplaceALaterOne(t *testing.T) {
+	f := newFixture(t, Policy{})
+	newer := f.connectDevice(f.newSessionID())
+	newer.dateStart(0)
+	f.connectDevice(newer.sessionID).dateStartWithDelay(3*time.Second, 4*time.Second)
+	require.True(t, newer.isCurrent(), "the older device has taken over")
+}
+
+func TestDelayedStartOfALaterDeviceStillReplacesAnOlderOne(t *testing.T) {
+	f := newFixture(t, Policy{})
+	older := f.connectDevice(f.newSessionID())
+	older.dateStart(3 * time.Second)
+	newer := f.connectDevice(older.sessionID)
+	newer.dateStartWithDelay(0, 4*time.Second)
+	require.True(t, newer.isCurrent())
+}
+
+// delayForwards calls start and advances the time by duration. Each message of the gateway reaches the leader after delay.
+func (f *fixture) delayForwards(delay, duration time.Duration, start func()) {
+	batches := make([][]*nodewire.LeaderMessage, delay/TickInterval+1)
+	f.divertMessage = func(message *nodewire.LeaderMessage) {
+		batches[len(batches)-1] = append(batches[len(batches)-1], message)
+	}
+	start()
+	for range duration / TickInterval {
+		f.advanceTime(TickInterval)
+		due := batches[0]
+		batches = append(batches[1:], nil)
+		for _, message := range due {
+			f.leaders[f.leaderIDs[sessionShard]].HandleMessage(gatewayNode, message)
+		}
+		f.runTasks()
+	}
+}
+
+func (p *fakePeer) sendStart(age time.Duration) {
+	p.sendMessage(&wire.ClientMessage{InstanceStartedAtMs: new(-age.Milliseconds())})
+}
+
+func TestOlderDeviceDoesNotReplaceALaterOneDuringALastingDelay(t *testing.T) {
+	knownissue.ExpectFailure(t, "the older device has taken over at a delay of 2s")
+	for _, delay := range []time.Duration{0, 2 * time.Second} {
+		f := newFixture(t, Policy{})
+		newer := f.connectDevice(f.newSessionID())
+		newer.dateStart(0)
+		older := f.connectDevice(newer.sessionID)
+		f.delayForwards(delay, 10*time.Second, func() { older.sendStart(3 * time.Second) })
+		require.True(t, newer.isCurrent(), "the older device has taken over at a delay of %v", delay)
+	}
+}
+
+func TestTwoNewDevicesRegisterDuringALastingDelay(t *testing.T) {
+	f := newFixture(t, Policy{})
+	current := f.connectDevice(f.newSessionID())
+	current.dateStart(time.Hour)
+	devices := []*fakePeer{f.connectDevice(current.sessionID), f.connectDevice(current.sessionID)}
+	f.delayForwards(time.Second, 20*time.Second, func() {
+		devices[0].sendStart(time.Minute)
+		devices[1].sendStart(0)
+	})
+	require.True(t, devices[1].isCurrent())
 }

@@ -16,9 +16,9 @@ const activationStartRate = 123_000
 
 // fakeRelays places paths on the first usable relay that the request does not avoid.
 type fakeRelays struct {
-	statuses       []pool.Status
-	failedRelayIDs []string
-	reservations   map[string]pool.Reservation
+	statuses                           []pool.Status
+	failedRelayIDs, complainedRelayIDs []string
+	reservations                       map[string]pool.Reservation
 }
 
 func newFakeRelays() *fakeRelays {
@@ -54,6 +54,9 @@ func (r *fakeRelays) Release(sessionID string)       { delete(r.reservations, se
 func (r *fakeRelays) Forget()                        {}
 func (r *fakeRelays) ReportFailure(relayID string) {
 	r.failedRelayIDs = append(r.failedRelayIDs, relayID)
+}
+func (r *fakeRelays) ReportComplaint(relayID string) {
+	r.complainedRelayIDs = append(r.complainedRelayIDs, relayID)
 }
 func (r *fakeRelays) Reserve(reservation pool.Reservation) {
 	r.reservations[reservation.SessionID] = reservation

@@ -20,11 +20,31 @@ func (s *session) setSocket(p *peer, socket socketAddress) {
 }
 
 func (s *shard) handleRenewals(gateway core.NodeID, renewals *nodewire.Renewals, sentAt time.Time) {
+	for _, socket := range s.renewLeases(gateway, renewals, sentAt) {
+		s.deliver(socket, &nodewire.Delivery{NeedsAttachment: true})
+	}
+}
+
+// renewLeases returns the sockets whose renewals need a whole forward.
+func (s *shard) renewLeases(gateway core.NodeID, renewals *nodewire.Renewals, sentAt time.Time) (unknown []socketAddress) {
 	for index := range min(len(renewals.SocketIds), len(renewals.KnownVersions), len(renewals.ReportNumbers)) {
 		socket := socketAddress{gateway, renewals.SocketIds[index]}
 		session := s.sockets[socket]
 		if session == nil || !session.renewLease(socket, renewals, index, sentAt) {
-			s.deliver(socket, &nodewire.Delivery{NeedsAttachment: true})
+			unknown = append(unknown, socket)
+		}
+	}
+	return unknown
+}
+
+// HandleEarlyRenewals applies the renewals of a message that still waits for [Leader.HandleMessage] behind a backlog,
+// since a lapsed lease would add to that. Those that depend on a waiting forward take effect in their turn.
+func (l *Leader) HandleEarlyRenewals(gateway core.NodeID, message *nodewire.LeaderMessage) {
+	now := l.config.Clock.Now()
+	sentAt := now.Add(-l.measureTransit(gateway, message.SentAt, now))
+	for _, renewals := range message.Renewals {
+		if int(renewals.Shard) < len(l.replicas) && l.replicas[renewals.Shard].led != nil {
+			l.replicas[renewals.Shard].led.renewLeases(gateway, renewals, sentAt)
 		}
 	}
 }
@@ -36,7 +56,8 @@ func (s *session) renewLease(socket socketAddress, renewals *nodewire.Renewals, 
 		role = wire.Role_EXPERT
 	}
 	sender, isCurrent := s.getPeer(role), knownVersion == s.state.Version
-	if reportNumber != sender.reportNumber || !isCurrent && (knownVersion == 0 || s.state.HasLost(knownVersion, 0)) {
+	if reportNumber != sender.reportNumber || s.state.AwaitsReturn(role) ||
+		!isCurrent && (knownVersion == 0 || s.state.HasLost(knownVersion, 0)) {
 		return false
 	}
 	reportedAt := sentAt
@@ -46,16 +67,17 @@ func (s *session) renewLease(socket socketAddress, renewals *nodewire.Renewals, 
 	if sender.heardAt = selectLater(sender.heardAt, sentAt); reportedAt.Before(sender.reportedAt) {
 		return true // A later renewal has overtaken this one.
 	}
-	sender.reportedAt, sender.pictureShownAt, sender.evidenceAgeMs = reportedAt, time.Time{}, 0
+	sender.reportedAt, sender.evidenceAgeMs = reportedAt, 0
 	if index < len(renewals.EvidenceAgesMs) {
 		sender.evidenceAgeMs = renewals.EvidenceAgesMs[index]
 	}
+	var pictureMs int64
 	if index < len(renewals.PictureTimesMs) {
-		sender.pictureShownAt = s.convertPeerTime(renewals.PictureTimesMs[index], reportedAt)
+		pictureMs = renewals.PictureTimesMs[index]
 	}
+	s.freezes.handleReport(s, role, pictureMs)
 	if isCurrent && s.isWorking() {
 		s.healthyAt = s.getOlderLeaseStart()
-		s.picture.trackMovement(role, sender)
 		return true
 	}
 	forward := &nodewire.Forward{Socket: &nodewire.Socket{Role: role}, KnownVersion: knownVersion}
@@ -68,7 +90,7 @@ func (s *session) renewLease(socket socketAddress, renewals *nodewire.Renewals, 
 
 // isWorking reports whether a repeated report changes nothing but times.
 func (s *session) isWorking() bool {
-	return isHealthyOrPaused(s.status) && len(s.requests) == 0 && !s.picture.isFrozen()
+	return isHealthyOrPaused(s.status) && len(s.requests) == 0
 }
 
 // expireLeases reconciles the sessions whose lease has not been renewed.

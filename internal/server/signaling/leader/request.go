@@ -72,6 +72,10 @@ func (s *session) handleRequest(received *request) {
 		s.sendReply(received, wire.Result_RETRY_LATER, shardFullRetryAfter, shardFullMessage)
 		return
 	}
+	if cause := s.findDeferralCause(received.command.Request); cause != "" {
+		s.sendReply(received, wire.Result_RETRY_LATER, deferralRetryAfter, cause)
+		return
+	}
 	received.command.RefusesOffers = s.refusesOffers()
 	s.requests = append(s.requests, received)
 	// Local state may be outdated, so only the log rejects a request that has just arrived.
@@ -92,7 +96,7 @@ func (s *session) proposeRequest(r *request) {
 	failedRelayIDs := s.placePaths(r.command)
 	command := &registry.Command{SessionId: s.state.Id, Request: r.command}
 	if report := r.command.Request.GetRecordFreezes(); report != nil {
-		s.advancePeerClock(report, r.since)
+		s.shard.prepareFreezeReport(report, r.since)
 	}
 	s.shard.proposeCommand(command, func(result registry.Result, err error) {
 		if result.Code == wire.Result_APPLIED || r.command.Admitted {
@@ -117,7 +121,6 @@ func (s *session) proposeRequest(r *request) {
 		default:
 			if result.Code == wire.Result_APPLIED && r.isAttempt() {
 				s.recordAttempt(r.command, failedRelayIDs)
-				s.picture.confirmEstimate(command.FreezeEstimate)
 			}
 			s.finishRequest(r, result.Code, 0, result.Message)
 		}

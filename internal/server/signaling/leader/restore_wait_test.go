@@ -22,6 +22,7 @@ func newEmptyFixture(t *testing.T) (f *fixture, resumePeer func() *fakePeer, sna
 	f.electLeader(nodewire.AdmissionShard, 2)
 	field.hello.SessionKnown = true
 	return f, func() *fakePeer {
+		f.renewToken(field)
 		return f.sendFirstMessage(field.sessionID, &wire.ClientMessage{Hello: field.hello, KnownVersion: field.knownVersion})
 	}, snapshot
 }

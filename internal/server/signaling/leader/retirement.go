@@ -15,6 +15,9 @@ const (
 	// relayLossTimeout is the time from a relay's last report to the retirement of
 	// its paths. A control connection that merely broke is back by then.
 	relayLossTimeout = time.Second
+	// lateRelayLossTimeout replaces it, for the calls that do not wait for a relay, for lateRelayMemory after a relay has returned
+	// from such a silence. A saturated relay does so again and again, and retiring its paths would add to every load.
+	lateRelayLossTimeout, lateRelayMemory = 10 * time.Second, 2 * time.Minute
 	// relayIsolationTimeout is the time without a report from any relay after which
 	// this node assumes that it is cut off itself. It expires before any relay's
 	// relayLossTimeout does, and is twice the relays' report interval.
@@ -42,16 +45,21 @@ type relayMonitor struct {
 	isolatedAt time.Time
 	// acceptingSince holds the regions that have ample capacity.
 	acceptingSince map[string]time.Time
+	// spansRegions is true if the known relays are in several regions.
+	spansRegions bool
 }
 
 type monitoredRelay struct {
 	incarnation       uint64
 	isDraining        bool
 	isAlive           bool
+	isDegraded        bool
 	region            string
 	acceptsRelocation bool
 	// reportAge is the time for which this node has run since the relay's last report.
 	reportAge time.Duration
+	// lateAt is when this run of the relay last reported after a silence of relayLossTimeout.
+	lateAt time.Time
 }
 
 func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
@@ -66,9 +74,15 @@ func (m *relayMonitor) pollIfDue(relays Relays, now time.Time) bool {
 			incarnation:       status.Incarnation,
 			isDraining:        status.Draining,
 			isAlive:           status.Alive,
+			isDegraded:        status.Degraded,
 			region:            status.Region,
 			acceptsRelocation: status.AcceptsRelocation,
 			reportAge:         previous[status.RelayID].reportAge + elapsed,
+		}
+		if last := previous[status.RelayID]; last.incarnation == status.Incarnation {
+			if relay.lateAt = last.lateAt; status.Alive && last.reportAge >= relayLossTimeout {
+				relay.lateAt = now
+			}
 		}
 		if status.Alive {
 			relay.reportAge = min(relay.reportAge, status.ReportAge)
@@ -93,11 +107,18 @@ func (m *relayMonitor) isLost(key relayKey, now time.Time) bool {
 	return now.Sub(m.isolatedAt) >= relayConnectTimeout && (!isKnown || relay.reportAge >= relayLossTimeout)
 }
 
+// mayBeLate reports whether a silent relay will probably report again.
+func (m *relayMonitor) mayBeLate(key relayKey, now time.Time) bool {
+	relay := m.relays[key.id]
+	return !relay.isAlive && relay.incarnation == key.incarnation && relay.reportAge < lateRelayLossTimeout &&
+		now.Sub(relay.lateAt) < lateRelayMemory
+}
+
 // isOutdated reports whether the paths of key must be retired, or reinstated. Without reinstatement, one late
 // report of a busy relay would cost an admission for each of its paths, and move their load to the other relays.
 func (m *relayMonitor) isOutdated(key relayKey, now time.Time) bool {
 	if key.isRetired {
-		return m.relays[key.id].isAlive && !m.isLost(key, now)
+		return m.relays[key.id].isAlive && !m.relays[key.id].isDegraded && !m.isLost(key, now)
 	}
 	return m.isLost(key, now)
 }
@@ -111,10 +132,12 @@ func (s *shard) updateRetirements(now time.Time) {
 			maps.Copy(affected, users)
 		}
 	}
+	s.leaveDegradedRelays(now)
 	for _, session := range sortSessions(affected) {
 		for pathID, key := range session.iterateRelayPaths {
 			switch {
 			case !s.leader.relays.isOutdated(key, now), key.isRetired && session.isRelocated(pathID):
+			case s.leader.relays.mayBeLate(key, now) && !session.awaitsWorkingPath(now):
 			case key.isRetired:
 				session.proposeMaintenance(&registry.Command{ReinstatePath: pathID}, now)
 			default:

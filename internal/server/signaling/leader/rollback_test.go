@@ -20,10 +20,16 @@ func (f *fixture) loseCommits(isKnown bool, action func()) {
 	}
 	f.advanceTime(TickInterval)
 	for _, node := range f.leaders {
-		node.config.MayHaveLostCommits = isKnown
 		require.NoError(f.t, node.NewStateMachine(sessionShard).Restore(snapshot))
 	}
-	f.electLeader(sessionShard, 2)
+	if f.electLeader(sessionShard, 2); isKnown {
+		f.markRollback()
+	}
+}
+
+func (f *fixture) markRollback() {
+	require.NoError(f.t, f.leaders[2].config.Log.Propose(sessionShard, f.leaders[2].NewRollbackCommand(sessionShard), func(any, error) {}))
+	f.runTasks()
 }
 
 func (p *fakePeer) resume() *fakePeer {
@@ -111,7 +117,7 @@ func TestRollbackCommandEndsTheSessionOfARestartedPeerThatSawALostCommit(t *test
 	f := newFixture(t, Policy{})
 	field, _ := f.joinSession()
 	f.loseCommits(false, func() { field.changeTransfers(1, registrytest.NewOffer) })
-	require.NoError(t, f.leaders[2].config.Log.Propose(sessionShard, f.leaders[2].NewRollbackCommand(sessionShard), func(any, error) {}))
+	f.markRollback()
 	field.hello.StoredVersion = field.knownVersion
 	require.Equal(t, wire.Reason_REGISTRY_ROLLED_BACK, field.restart().endReason)
 }

@@ -24,8 +24,6 @@ type session struct {
 	peers             [len(roles)]peer
 	// publishedVersion is the session version whose effects have been carried out.
 	publishedVersion uint64
-	// publishedFreezeCount is the same for its freezes.
-	publishedFreezeCount uint64
 	// size is that of the encoded state at publishedVersion.
 	size        int
 	workBudgets [len(roles)]workBudgets
@@ -58,25 +56,21 @@ type session struct {
 	announcedStatus wire.Status
 	// loadedAt is when this leader took over the session.
 	loadedAt time.Time
-	// createdAt is the session's creation, by the shared clock at loadedAt.
-	createdAt      time.Time
-	estimateBudget budget
 	// healthyAt is the last time at which both peers were known to be healthy or paused.
 	healthyAt time.Time
-	picture   pictureState
+	freezes   freezeTracker
 }
 
 func (s *shard) addSession(state *registry.Session, now time.Time) *session {
 	added := &session{
-		shard: s, state: state, publishedVersion: state.Version, publishedFreezeCount: state.Freezes.GetCount(),
+		shard: s, state: state, publishedVersion: state.Version,
 		loadedAt: now, healthyAt: now,
-		createdAt: s.convertRegistryTime(state.CreatedAtMs-state.Freezes.GetCreatedClockOffsetMs(), now),
+		freezes: freezeTracker{publishedCount: state.Freezes.CountRecorded()},
 	}
 	added.timer.Item, added.leaseTimer.Item = added, added
 	added.loadClosures(now)
 	added.initializeStatus(now)
-	added.loadPicture(now)
-	added.updateRow(now)
+	added.updateRow(added.freezes.deriveView(added, now).Open, now)
 	added.indexRelays()
 	added.setSize(state.SizeVT())
 	s.sessions[state.Id] = added
@@ -87,6 +81,10 @@ func (s *shard) addSession(state *registry.Session, now time.Time) *session {
 func (s *session) getPeer(role wire.Role) *peer { return &s.peers[role-wire.Role_FIELD] }
 
 func (s *session) wasHeardAfter(instant time.Time) bool {
+	// An SFU is always there, so only the device keeps a leg alive.
+	if sfuRole := s.state.SfuRole; sfuRole != wire.Role_NO_ROLE {
+		return s.getPeer(sfuRole.Other()).heardAt.After(instant)
+	}
 	return s.peers[0].heardAt.After(instant) || s.peers[1].heardAt.After(instant)
 }
 
@@ -101,7 +99,9 @@ func (s *session) reconcile() {
 	if s.publishedVersion != s.state.Version {
 		s.publishChanges()
 	}
-	s.publishFreezes()
+	for _, freeze := range s.freezes.listNewRecords(s.state) {
+		s.shard.leader.countFreeze(freeze)
+	}
 	s.proposeDeferredRequest(now)
 	s.reconcileAdmission(now)
 	for _, role := range roles {
@@ -109,16 +109,16 @@ func (s *session) reconcile() {
 			s.sendMessage(peer.socket, &wire.ServerMessage{Update: s.shard.registry.BuildUpdate(s.state, peer.sentVersion)})
 		}
 	}
-	s.trackPicture(now)
-	wasAbsent := s.status == wire.Status_ABSENT
-	if s.updateStatus(now); wasAbsent != (s.status == wire.Status_ABSENT) {
+	wasPeerGone := s.isPeerGone()
+	if s.updateStatus(now); wasPeerGone != s.isPeerGone() {
 		s.updateReservation()
 	}
-	s.updateRow(now)
+	freezes := s.freezes.deriveView(s, now)
+	s.updateRow(freezes.Open, now)
 	if s.state.HasEnded() {
 		s.shard.timers.Schedule(&s.timer, now.Add(unloadDelay))
 	}
-	if command := s.selectMaintenance(now); command != nil {
+	if command := s.selectMaintenance(freezes, now); command != nil {
 		s.proposeMaintenance(command, now)
 	}
 }
@@ -158,10 +158,13 @@ func (s *session) getRemainingAttemptTime() time.Duration {
 }
 
 // selectMaintenance returns the command that the leader itself owes the session, or nil.
-func (s *session) selectMaintenance(now time.Time) *registry.Command {
+func (s *session) selectMaintenance(freezes freezeView, now time.Time) *registry.Command {
 	grant := s.state.Grant
 	if s.attemptEpoch != grant.Epoch {
 		s.attemptEpoch, s.attemptDeadline = grant.Epoch, now.Add(s.getRemainingAttemptTime())
+	}
+	if command := s.selectLegUpdate(); command != nil {
+		return command
 	}
 	if grant.Outcome == wire.Outcome_OPEN && s.hasPassed(s.attemptDeadline, now) {
 		return &registry.Command{TimeOutEpoch: grant.Epoch}
@@ -173,7 +176,7 @@ func (s *session) selectMaintenance(now time.Time) *registry.Command {
 	if isAbsent != s.state.Absent {
 		return &registry.Command{SetAbsent: new(isAbsent)}
 	}
-	return cmp.Or(s.selectFreezeCommand(), s.selectClosureCommand(now), s.selectConfirmationTimeout(now))
+	return cmp.Or(s.freezes.selectCommand(s, freezes, now), s.selectClosureCommand(now), s.selectConfirmationTimeout(now))
 }
 
 // proposeMaintenance proposes one of the leader's own commands, one at a time.
@@ -182,13 +185,12 @@ func (s *session) proposeMaintenance(command *registry.Command, now time.Time) {
 		return
 	}
 	s.isMaintaining, command.SessionId = true, s.state.Id
-	s.shard.proposeCommand(command, func(_ registry.Result, err error) {
+	s.shard.proposeCommand(command, func(result registry.Result, err error) {
 		s.isMaintaining = false
+		s.shard.reconcileSessions(result.SweptSessionIDs)
 		if err != nil {
 			s.maintainAt = now.Add(proposalRetryInterval)
 			s.shard.timers.Schedule(&s.timer, s.maintainAt)
-		} else {
-			s.picture.confirmEstimate(command.FreezeEstimate)
 		}
 	})
 }

@@ -20,6 +20,8 @@ const (
 	maxSweepInterval = 30 * time.Second
 	// maxSweepSessionCount keeps a sweep below core.MaxCommandBytes. More sessions take several commands.
 	maxSweepSessionCount = 4096
+	// lineageFormat is the first in which the replication layer marks each forced start.
+	lineageFormat = 4
 )
 
 // shard is the soft state of one term as a shard's leader.
@@ -48,9 +50,12 @@ type shard struct {
 	statusCounts        [statusCount]uint64
 	sweptAt             time.Time
 	// loadedSize is the sum of the sizes in sessions.
-	loadedSize int
-	callGuards nodewire.GuardTable
-	restore    restoreProgress
+	loadedSize  int
+	callGuards  nodewire.GuardTable
+	restore     restoreProgress
+	endorsement shardEndorsement
+	// isChangingLongLease is set while a proposal of a [longLease] is in the log.
+	isChangingLongLease bool
 	// resultDeadlines holds, by call ID, the time by which a large result should have arrived.
 	resultDeadlines map[uint64]time.Time
 }
@@ -82,7 +87,8 @@ func newShard(leader *Leader, id core.ShardID, term uint64, replica *registry.Re
 // markRollbackOnce is the first proposal of each term, until one has been committed in this process.
 // It covers the formats that have no lineage, and so no [Leader.NewRollbackCommand].
 func (s *shard) markRollbackOnce() {
-	if replica := &s.leader.replicas[s.id]; s.config.MayHaveLostCommits && !replica.isRollbackMarked {
+	if replica := &s.leader.replicas[s.id]; s.config.MayHaveLostCommits && !replica.isRollbackMarked &&
+		s.leader.formatVersion < lineageFormat {
 		s.proposeCommand(&registry.Command{MarkRollback: true}, func(_ registry.Result, err error) {
 			replica.isRollbackMarked = err == nil
 		})
@@ -99,7 +105,10 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 		return
 	}
 	s.setCommonFields(command)
-	s.sessions[command.SessionId].attachFreezeEstimate(command)
+	s.sessions[command.SessionId].attachFieldRegion(command)
+	if target := s.sessions[command.SessionId]; target != nil {
+		done = target.freezes.attachEvidence(target, command, done)
+	}
 	sessionID, encoded := command.SessionId, command.Encode()
 	isBusy := len(roles)*len(s.sessions) >= nodewire.BusyPeerCount
 	isDeferrable := nodewire.IsDeferrable(command.Request.GetRequest(), isBusy)
@@ -109,6 +118,9 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 func (s *shard) setCommonFields(command *registry.Command) {
 	registryTime, offsetMs := s.readRegistryClock()
 	command.TimeMs, command.ClockOffsetMs = registryTime.UnixMilli()+offsetMs, offsetMs
+	if s.leader.formatVersion >= observationFormat {
+		command.ClockId = s.config.SharedClock.GetID()
+	}
 	command.RecordEvents, command.FormatVersion = s.config.RecordEvents, s.leader.formatVersion
 }
 
@@ -211,12 +223,17 @@ func (s *shard) proposeSweep(now time.Time) {
 
 func (s *shard) commitSweep(sweep *registry.Sweep) {
 	s.proposeCommand(&registry.Command{Sweep: sweep}, func(result registry.Result, _ error) {
-		for _, id := range result.SweptSessionIDs {
-			if session := s.loadSession(id); session != nil {
-				session.reconcile()
-			}
-		}
+		s.reconcileSessions(result.SweptSessionIDs)
 	})
+}
+
+// reconcileSessions follows a command that has created, ended or deleted the sessions ids.
+func (s *shard) reconcileSessions(ids []string) {
+	for _, id := range ids {
+		if session := s.loadSession(id); session != nil {
+			session.reconcile()
+		}
+	}
 }
 
 // sortSessions fixes the iteration order, so that a simulation replays exactly.

@@ -27,6 +27,14 @@ func (s *session) getReport(role wire.Role, now time.Time) *wire.Report {
 	return peer.report
 }
 
+// getCurrentReport returns the report of role for an operator, or nil if later events have outdated it.
+func (s *session) getCurrentReport(role wire.Role, now time.Time) *wire.Report {
+	if s.state.HasEnded() || !s.isReachable(role, now) {
+		return nil
+	}
+	return s.getReport(role, now)
+}
+
 func isHealthyOrPaused(status wire.Status) bool {
 	return status == wire.Status_HEALTHY || status == wire.Status_PAUSED
 }
@@ -126,6 +134,9 @@ func (s *session) computeStatus(now time.Time) (wire.Status, wire.Reason) {
 func (s *session) classifyDegradation(reason wire.Reason, now time.Time) (wire.Status, wire.Reason) {
 	if s.isAbsent(s.status == wire.Status_ABSENT, now) {
 		return wire.Status_ABSENT, wire.Reason_PEER_ABSENT
+	}
+	if s.peers[0].hasClosedSocket || s.peers[1].hasClosedSocket {
+		return wire.Status_DEGRADED, wire.Reason_CONNECTION_CLOSED
 	}
 	return wire.Status_DEGRADED, reason
 }

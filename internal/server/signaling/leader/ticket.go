@@ -9,7 +9,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-// priorityAgeOffset is added to the age of a request that comes first in its class.
+// priorityAgeOffset is added to the age of a request for each rank by which it precedes others of its class.
 // It exceeds any real wait.
 const priorityAgeOffset = 24 * time.Hour
 
@@ -146,10 +146,17 @@ func (s *session) buildTicket(r *request, now time.Time) *ticket {
 		return nil
 	case r.isAttempt() && grant.Epoch == 0:
 		built.class = admission.ClassJoin
-	case r.isAttempt() || grant.FindPath(wire.PathID(grant.ActivePath)).GetRetired():
-	case !s.isStalled(now):
+	case r.isAttempt() || s.awaitsWorkingPath(now):
+	case grant.FindPath(wire.PathID(grant.ActivePath)).GetRetired():
+		built.class, built.since = admission.ClassStandby, r.since.Add(-3*priorityAgeOffset)
+	case s.awaitsFirstProtection():
+		built.class, built.since = admission.ClassJoin, r.since.Add(-priorityAgeOffset)
+	case s.isProtected() || grant.LacksThirdRelay():
 		built.class = admission.ClassStandby
-	case !isFieldReachable:
+	case s.isStalled(now) || s.isRelayed():
+		// The loss of one relay freezes a relayed call, whereas a direct one needs two faults.
+		built.class, built.since = admission.ClassStandby, r.since.Add(-2*priorityAgeOffset)
+	default:
 		built.class, built.since = admission.ClassStandby, r.since.Add(-priorityAgeOffset)
 	}
 	return built
@@ -183,6 +190,9 @@ func (s *session) handleDecision(decision *nodewire.AdmissionDecision) {
 	if decision.Result == wire.Result_QUEUED {
 		s.ticket.estimatedAt = s.shard.config.Clock.Now()
 		s.ticket.expectedAt = s.ticket.estimatedAt.Add(delay)
+		if leader := s.shard.leader; s.ticket.class == admission.ClassJoin && s.ticket.expectedAt.After(leader.joinsDrainAt) {
+			leader.joinsDrainAt = s.ticket.expectedAt
+		}
 		s.sendQueuedReplies(delay, "waiting for admission")
 		return
 	}

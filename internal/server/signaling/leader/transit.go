@@ -25,3 +25,11 @@ func (l *Leader) measureTransit(gateway core.NodeID, sentAt *nodewire.ClockReadi
 	}
 	return nodewire.IgnoreShortDelay(delay)
 }
+
+// getNodeDelay is [Config.GetNodeDelay], or 0 without one.
+func (l *Leader) getNodeDelay() time.Duration {
+	if l.config.GetNodeDelay == nil {
+		return 0
+	}
+	return l.config.GetNodeDelay()
+}

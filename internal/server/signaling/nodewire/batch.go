@@ -21,9 +21,9 @@ const BusyPeerCount = 500
 // Saved ranges and finished freezes always do. The other steps of a successful transfer delay the next
 // file, so they wait only where isBusy.
 func IsDeferrable(request *wire.Request, isBusy bool) bool {
-	if freezes := request.GetRecordFreezes().GetFreezes(); freezes != nil {
+	if report := request.GetRecordFreezes(); report != nil {
 		// An unfinished freeze must stay ahead of the leave that follows it.
-		return !slices.ContainsFunc(freezes, (*wire.Freeze).GetUnfinished)
+		return !slices.ContainsFunc(report.Freezes, (*wire.Freeze).GetUnfinished)
 	}
 	changes := request.GetChangeTransfers()
 	return changes != nil && !slices.ContainsFunc(changes.Changes, func(change *wire.TransferChange) bool {

@@ -6,10 +6,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/galewright/galewright/internal/server/mesh"
+	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication/core"
 )
 
@@ -22,7 +22,7 @@ const (
 	LargeResultChannel mesh.Channel = 4
 	// BackupChannel carries one with a backup, so that it delays no other result either.
 	BackupChannel mesh.Channel = 5
-	// AdmissionShard is the shard whose leader is also the admission leader.
+	// AdmissionShard is the shard whose leader is the admission leader, until the shards endorse another.
 	AdmissionShard core.ShardID = 0
 )
 
@@ -41,9 +41,9 @@ type Clock interface {
 	GetWallTime() time.Time
 }
 
-// GetShard returns the shard that holds a session. The mapping is part of the stored format.
+// GetShard returns the shard that holds a session.
 func GetShard(sessionID string, shardCount int) core.ShardID {
-	return core.ShardID(xxhash.Sum64String(sessionID) % uint64(shardCount))
+	return core.ShardID(registry.GetShardIndex(sessionID, shardCount))
 }
 
 // Send encodes the message and sends it to node. It does nothing if node is 0.

@@ -66,29 +66,44 @@ const (
 	Operation_COUNT_SESSIONS  Operation = 5
 	Operation_BACK_UP_SHARD   Operation = 6
 	Operation_RESTORE_SHARD   Operation = 7
+	// A leader of an earlier release answers without CallResult.freezes.
+	Operation_SUMMARIZE_FREEZES Operation = 20
+	// These need registry format 5. INSPECT_CALL uses only the call_id of Call.call_change.
+	Operation_CHANGE_CALL  Operation = 30
+	Operation_INSPECT_CALL Operation = 31
+	// Uses only after and limit of the query.
+	Operation_LIST_CALLS Operation = 32
 )
 
 // Enum value maps for Operation.
 var (
 	Operation_name = map[int32]string{
-		0: "NO_OPERATION",
-		1: "CREATE_SESSION",
-		2: "END_SESSION",
-		3: "INSPECT_SESSION",
-		4: "LIST_SESSIONS",
-		5: "COUNT_SESSIONS",
-		6: "BACK_UP_SHARD",
-		7: "RESTORE_SHARD",
+		0:  "NO_OPERATION",
+		1:  "CREATE_SESSION",
+		2:  "END_SESSION",
+		3:  "INSPECT_SESSION",
+		4:  "LIST_SESSIONS",
+		5:  "COUNT_SESSIONS",
+		6:  "BACK_UP_SHARD",
+		7:  "RESTORE_SHARD",
+		20: "SUMMARIZE_FREEZES",
+		30: "CHANGE_CALL",
+		31: "INSPECT_CALL",
+		32: "LIST_CALLS",
 	}
 	Operation_value = map[string]int32{
-		"NO_OPERATION":    0,
-		"CREATE_SESSION":  1,
-		"END_SESSION":     2,
-		"INSPECT_SESSION": 3,
-		"LIST_SESSIONS":   4,
-		"COUNT_SESSIONS":  5,
-		"BACK_UP_SHARD":   6,
-		"RESTORE_SHARD":   7,
+		"NO_OPERATION":      0,
+		"CREATE_SESSION":    1,
+		"END_SESSION":       2,
+		"INSPECT_SESSION":   3,
+		"LIST_SESSIONS":     4,
+		"COUNT_SESSIONS":    5,
+		"BACK_UP_SHARD":     6,
+		"RESTORE_SHARD":     7,
+		"SUMMARIZE_FREEZES": 20,
+		"CHANGE_CALL":       30,
+		"INSPECT_CALL":      31,
+		"LIST_CALLS":        32,
 	}
 )
 
@@ -109,10 +124,13 @@ func (x Operation) String() string {
 type FreezeDimension int32
 
 const (
-	FreezeDimension_BY_REGION FreezeDimension = 0
-	FreezeDimension_BY_RELAY  FreezeDimension = 1
-	FreezeDimension_BY_SITE   FreezeDimension = 2
-	FreezeDimension_BY_SOURCE FreezeDimension = 3
+	FreezeDimension_BY_REGION  FreezeDimension = 0
+	FreezeDimension_BY_RELAY   FreezeDimension = 1
+	FreezeDimension_BY_SITE    FreezeDimension = 2
+	FreezeDimension_BY_SOURCE  FreezeDimension = 3
+	FreezeDimension_BY_SESSION FreezeDimension = 4
+	// One group without a name, of all freezes.
+	FreezeDimension_TOTAL FreezeDimension = 5
 )
 
 // Enum value maps for FreezeDimension.
@@ -122,12 +140,16 @@ var (
 		1: "BY_RELAY",
 		2: "BY_SITE",
 		3: "BY_SOURCE",
+		4: "BY_SESSION",
+		5: "TOTAL",
 	}
 	FreezeDimension_value = map[string]int32{
-		"BY_REGION": 0,
-		"BY_RELAY":  1,
-		"BY_SITE":   2,
-		"BY_SOURCE": 3,
+		"BY_REGION":  0,
+		"BY_RELAY":   1,
+		"BY_SITE":    2,
+		"BY_SOURCE":  3,
+		"BY_SESSION": 4,
+		"TOTAL":      5,
 	}
 )
 
@@ -161,7 +183,9 @@ type LeaderMessage struct {
 	// Asks for is_restore_impossible. There is no answer unless that is true.
 	AsksAboutRestore bool `protobuf:"varint,23,opt,name=asks_about_restore,json=asksAboutRestore,proto3" json:"asksAboutRestore,omitempty"`
 	// The sender has a shard with sessions that no restore has created.
-	IsRestoreImpossible bool `protobuf:"varint,24,opt,name=is_restore_impossible,json=isRestoreImpossible,proto3" json:"isRestoreImpossible,omitempty"`
+	IsRestoreImpossible bool                `protobuf:"varint,24,opt,name=is_restore_impossible,json=isRestoreImpossible,proto3" json:"isRestoreImpossible,omitempty"`
+	EndorsementRequest  *EndorsementRequest `protobuf:"bytes,90,opt,name=endorsement_request,json=endorsementRequest,proto3" json:"endorsementRequest,omitempty"`
+	EndorsementReply    *EndorsementReply   `protobuf:"bytes,91,opt,name=endorsement_reply,json=endorsementReply,proto3" json:"endorsementReply,omitempty"`
 	// That of the sender's cluster, or 0. It has the same number in GatewayMessage.
 	Incarnation uint64 `protobuf:"fixed64,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 }
@@ -233,6 +257,20 @@ func (x *LeaderMessage) GetIsRestoreImpossible() bool {
 		return x.IsRestoreImpossible
 	}
 	return false
+}
+
+func (x *LeaderMessage) GetEndorsementRequest() *EndorsementRequest {
+	if x != nil {
+		return x.EndorsementRequest
+	}
+	return nil
+}
+
+func (x *LeaderMessage) GetEndorsementReply() *EndorsementReply {
+	if x != nil {
+		return x.EndorsementReply
+	}
+	return nil
 }
 
 func (x *LeaderMessage) GetIncarnation() uint64 {
@@ -348,12 +386,11 @@ type GatewayMessage struct {
 	SetDraining *bool `protobuf:"varint,4,opt,name=set_draining,json=setDraining,proto3,oneof" json:"setDraining,omitempty"`
 	// With set_draining.
 	Guard *CallGuard `protobuf:"bytes,5,opt,name=guard,proto3" json:"guard,omitempty"`
-	// With stats_call_id: asks for the freezes of this many minutes instead of the counters.
-	FreezeMinuteCount uint32 `protobuf:"varint,10,opt,name=freeze_minute_count,json=freezeMinuteCount,proto3" json:"freezeMinuteCount,omitempty"`
 	// The sockets that the sessions of the sender's shards have or await.
-	SocketDemand  *uint64              `protobuf:"varint,11,opt,name=socket_demand,json=socketDemand,proto3,oneof" json:"socketDemand,omitempty"`
-	SharedClock   *SharedClockReading  `protobuf:"bytes,30,opt,name=shared_clock,json=sharedClock,proto3" json:"sharedClock,omitempty"`
-	DeviceChoices *DeviceChoicesNotice `protobuf:"bytes,31,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
+	SocketDemand   *uint64              `protobuf:"varint,11,opt,name=socket_demand,json=socketDemand,proto3,oneof" json:"socketDemand,omitempty"`
+	SharedClock    *SharedClockReading  `protobuf:"bytes,30,opt,name=shared_clock,json=sharedClock,proto3" json:"sharedClock,omitempty"`
+	DeviceChoices  *DeviceChoicesNotice `protobuf:"bytes,31,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
+	ServiceQuality *ServiceQuality      `protobuf:"bytes,90,opt,name=service_quality,json=serviceQuality,proto3" json:"serviceQuality,omitempty"`
 	// As in LeaderMessage.
 	Incarnation uint64 `protobuf:"fixed64,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 }
@@ -399,13 +436,6 @@ func (x *GatewayMessage) GetGuard() *CallGuard {
 	return nil
 }
 
-func (x *GatewayMessage) GetFreezeMinuteCount() uint32 {
-	if x != nil {
-		return x.FreezeMinuteCount
-	}
-	return 0
-}
-
 func (x *GatewayMessage) GetSocketDemand() uint64 {
 	if x != nil && x.SocketDemand != nil {
 		return *x.SocketDemand
@@ -427,11 +457,70 @@ func (x *GatewayMessage) GetDeviceChoices() *DeviceChoicesNotice {
 	return nil
 }
 
+func (x *GatewayMessage) GetServiceQuality() *ServiceQuality {
+	if x != nil {
+		return x.ServiceQuality
+	}
+	return nil
+}
+
 func (x *GatewayMessage) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
+}
+
+// How well the sender's gateway serves its peers. It is sent to every other node once a second.
+type ServiceQuality struct {
+	unknownFields []byte
+	// Sockets on which the report of a healthy call was late, since the previous message.
+	ComplaintCount uint32 `protobuf:"varint,1,opt,name=complaint_count,json=complaintCount,proto3" json:"complaintCount,omitempty"`
+	SocketCount    uint32 `protobuf:"varint,2,opt,name=socket_count,json=socketCount,proto3" json:"socketCount,omitempty"`
+	MaxSocketCount uint32 `protobuf:"varint,3,opt,name=max_socket_count,json=maxSocketCount,proto3" json:"maxSocketCount,omitempty"`
+	IsSaturated    bool   `protobuf:"varint,4,opt,name=is_saturated,json=isSaturated,proto3" json:"isSaturated,omitempty"`
+	Region         string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+}
+
+func (x *ServiceQuality) Reset() {
+	*x = ServiceQuality{}
+}
+
+func (*ServiceQuality) ProtoMessage() {}
+
+func (x *ServiceQuality) GetComplaintCount() uint32 {
+	if x != nil {
+		return x.ComplaintCount
+	}
+	return 0
+}
+
+func (x *ServiceQuality) GetSocketCount() uint32 {
+	if x != nil {
+		return x.SocketCount
+	}
+	return 0
+}
+
+func (x *ServiceQuality) GetMaxSocketCount() uint32 {
+	if x != nil {
+		return x.MaxSocketCount
+	}
+	return 0
+}
+
+func (x *ServiceQuality) GetIsSaturated() bool {
+	if x != nil {
+		return x.IsSaturated
+	}
+	return false
+}
+
+func (x *ServiceQuality) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // The sender's SharedClock, whose time is the sum of the fields.
@@ -514,6 +603,8 @@ type Socket struct {
 	Site string `protobuf:"bytes,15,opt,name=site,proto3" json:"site,omitempty"`
 	// As in the hello.
 	DatesStart bool `protobuf:"varint,11,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
+	// True if the application has signed the token, so that token_issued_at is from another clock than the cluster's.
+	IsTokenExternal bool `protobuf:"varint,70,opt,name=is_token_external,json=isTokenExternal,proto3" json:"isTokenExternal,omitempty"`
 }
 
 func (x *Socket) Reset() {
@@ -620,6 +711,13 @@ func (x *Socket) GetDatesStart() bool {
 	return false
 }
 
+func (x *Socket) GetIsTokenExternal() bool {
+	if x != nil {
+		return x.IsTokenExternal
+	}
+	return false
+}
+
 // What a peer sent, or what its gateway repeats for it. Ages are relative, so clocks need not agree.
 type Forward struct {
 	unknownFields []byte
@@ -638,6 +736,8 @@ type Forward struct {
 	UnfinishedTransfers []uint64 `protobuf:"fixed64,10,rep,packed,name=unfinished_transfers,json=unfinishedTransfers,proto3" json:"unfinishedTransfers,omitempty"`
 	// With closed: the other end closed the socket soon after a message, so its network worked.
 	ClosedByPeer bool `protobuf:"varint,11,opt,name=closed_by_peer,json=closedByPeer,proto3" json:"closedByPeer,omitempty"`
+	// With closed_by_peer: the peer announced the closure.
+	HasFarewell bool `protobuf:"varint,60,opt,name=has_farewell,json=hasFarewell,proto3" json:"hasFarewell,omitempty"`
 	// Rises with each change of the report on this socket.
 	ReportNumber uint32 `protobuf:"varint,12,opt,name=report_number,json=reportNumber,proto3" json:"reportNumber,omitempty"`
 	// With attach, if the cluster has several regions.
@@ -729,6 +829,13 @@ func (x *Forward) GetUnfinishedTransfers() []uint64 {
 func (x *Forward) GetClosedByPeer() bool {
 	if x != nil {
 		return x.ClosedByPeer
+	}
+	return false
+}
+
+func (x *Forward) GetHasFarewell() bool {
+	if x != nil {
+		return x.HasFarewell
 	}
 	return false
 }
@@ -1035,6 +1142,131 @@ func (x *AdmissionDecision) GetDelayMs() uint32 {
 	return 0
 }
 
+// From format 5: from the leader of a shard that would grant admissions, to each node that leads a shard.
+type EndorsementRequest struct {
+	unknownFields []byte
+	Shard         uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// On a monotonic clock of the sender's process.
+	SentAtMs int64 `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sentAtMs,omitempty"`
+	// True while a majority of the shards endorses the sender.
+	IsEndorsed bool `protobuf:"varint,4,opt,name=is_endorsed,json=isEndorsed,proto3" json:"isEndorsed,omitempty"`
+}
+
+func (x *EndorsementRequest) Reset() {
+	*x = EndorsementRequest{}
+}
+
+func (*EndorsementRequest) ProtoMessage() {}
+
+func (x *EndorsementRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *EndorsementRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EndorsementRequest) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *EndorsementRequest) GetIsEndorsed() bool {
+	if x != nil {
+		return x.IsEndorsed
+	}
+	return false
+}
+
+// Each of shards endorses no other shard than that of request for its duration, counted from the arrival of request.
+type EndorsementReply struct {
+	unknownFields []byte
+	Request       *EndorsementRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Shards        []uint32            `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	DurationsMs   []uint32            `protobuf:"varint,3,rep,packed,name=durations_ms,json=durationsMs,proto3" json:"durationsMs,omitempty"`
+	// The relays that the sender has heard itself. They may be cut off from the admission leader.
+	RelayShares []*RelayShare `protobuf:"bytes,4,rep,name=relay_shares,json=relayShares,proto3" json:"relayShares,omitempty"`
+}
+
+func (x *EndorsementReply) Reset() {
+	*x = EndorsementReply{}
+}
+
+func (*EndorsementReply) ProtoMessage() {}
+
+func (x *EndorsementReply) GetRequest() *EndorsementRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *EndorsementReply) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *EndorsementReply) GetDurationsMs() []uint32 {
+	if x != nil {
+		return x.DurationsMs
+	}
+	return nil
+}
+
+func (x *EndorsementReply) GetRelayShares() []*RelayShare {
+	if x != nil {
+		return x.RelayShares
+	}
+	return nil
+}
+
+// RelayShare is a relay's part of the admission budget, as of its newest report.
+type RelayShare struct {
+	unknownFields []byte
+	RelayId       string `protobuf:"bytes,1,opt,name=relay_id,json=relayId,proto3" json:"relayId,omitempty"`
+	Share         uint32 `protobuf:"varint,2,opt,name=share,proto3" json:"share,omitempty"`
+	// The age of that report.
+	SilenceMs uint32 `protobuf:"varint,3,opt,name=silence_ms,json=silenceMs,proto3" json:"silenceMs,omitempty"`
+}
+
+func (x *RelayShare) Reset() {
+	*x = RelayShare{}
+}
+
+func (*RelayShare) ProtoMessage() {}
+
+func (x *RelayShare) GetRelayId() string {
+	if x != nil {
+		return x.RelayId
+	}
+	return ""
+}
+
+func (x *RelayShare) GetShare() uint32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *RelayShare) GetSilenceMs() uint32 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
 // An idempotent operator's request to a shard leader.
 type Call struct {
 	unknownFields []byte
@@ -1046,7 +1278,9 @@ type Call struct {
 	Restore       *registry.RestoreChunk `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
 	Guard         *CallGuard             `protobuf:"bytes,7,opt,name=guard,proto3" json:"guard,omitempty"`
 	// The caller handles LargeResultChannel and BackupChannel.
-	AcceptsResultChannels bool `protobuf:"varint,8,opt,name=accepts_result_channels,json=acceptsResultChannels,proto3" json:"acceptsResultChannels,omitempty"`
+	AcceptsResultChannels bool                 `protobuf:"varint,8,opt,name=accepts_result_channels,json=acceptsResultChannels,proto3" json:"acceptsResultChannels,omitempty"`
+	FreezePeriod          *FreezePeriod        `protobuf:"bytes,20,opt,name=freeze_period,json=freezePeriod,proto3" json:"freezePeriod,omitempty"`
+	CallChange            *registry.CallChange `protobuf:"bytes,30,opt,name=call_change,json=callChange,proto3" json:"callChange,omitempty"`
 }
 
 func (x *Call) Reset() {
@@ -1109,6 +1343,47 @@ func (x *Call) GetAcceptsResultChannels() bool {
 		return x.AcceptsResultChannels
 	}
 	return false
+}
+
+func (x *Call) GetFreezePeriod() *FreezePeriod {
+	if x != nil {
+		return x.FreezePeriod
+	}
+	return nil
+}
+
+func (x *Call) GetCallChange() *registry.CallChange {
+	if x != nil {
+		return x.CallChange
+	}
+	return nil
+}
+
+// The minutes from first to last, inclusive. Each is a Unix time divided by 60.
+type FreezePeriod struct {
+	unknownFields []byte
+	FirstMinute   int64 `protobuf:"varint,1,opt,name=first_minute,json=firstMinute,proto3" json:"firstMinute,omitempty"`
+	LastMinute    int64 `protobuf:"varint,2,opt,name=last_minute,json=lastMinute,proto3" json:"lastMinute,omitempty"`
+}
+
+func (x *FreezePeriod) Reset() {
+	*x = FreezePeriod{}
+}
+
+func (*FreezePeriod) ProtoMessage() {}
+
+func (x *FreezePeriod) GetFirstMinute() int64 {
+	if x != nil {
+		return x.FirstMinute
+	}
+	return 0
+}
+
+func (x *FreezePeriod) GetLastMinute() int64 {
+	if x != nil {
+		return x.LastMinute
+	}
+	return 0
 }
 
 // Keeps a delayed copy of a call from taking effect after its caller has a result or has given up. The call executes
@@ -1268,6 +1543,8 @@ type CallResult struct {
 	// For a chunk of a restore: the bytes of the backup that the leader knows to be committed, or 0.
 	RestoredSize uint64         `protobuf:"varint,10,opt,name=restored_size,json=restoredSize,proto3" json:"restoredSize,omitempty"`
 	Freezes      *FreezeSummary `protobuf:"bytes,15,opt,name=freezes,proto3" json:"freezes,omitempty"`
+	// Empty if the call does not exist. With CHANGE_CALL, rejection tells why the change did not apply.
+	Calls []*CallDetail `protobuf:"bytes,30,rep,name=calls,proto3" json:"calls,omitempty"`
 }
 
 func (x *CallResult) Reset() {
@@ -1353,6 +1630,40 @@ func (x *CallResult) GetFreezes() *FreezeSummary {
 	return nil
 }
 
+func (x *CallResult) GetCalls() []*CallDetail {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type CallDetail struct {
+	unknownFields []byte
+	Call          *registry.Call `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	// One for each participant, in the same order.
+	Sessions []*SessionSummary `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+}
+
+func (x *CallDetail) Reset() {
+	*x = CallDetail{}
+}
+
+func (*CallDetail) ProtoMessage() {}
+
+func (x *CallDetail) GetCall() *registry.Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *CallDetail) GetSessions() []*SessionSummary {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
 type SessionSummary struct {
 	unknownFields []byte
 	Id            string      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1375,6 +1686,8 @@ type SessionSummary struct {
 	// That of the recorded freezes and the one in progress.
 	LongestFreezeMs uint32 `protobuf:"varint,15,opt,name=longest_freeze_ms,json=longestFreezeMs,proto3" json:"longestFreezeMs,omitempty"`
 	Site            string `protobuf:"bytes,16,opt,name=site,proto3" json:"site,omitempty"`
+	// From the field peer's newest report.
+	IsCaptureUnverified bool `protobuf:"varint,40,opt,name=is_capture_unverified,json=isCaptureUnverified,proto3" json:"isCaptureUnverified,omitempty"`
 }
 
 func (x *SessionSummary) Reset() {
@@ -1495,11 +1808,26 @@ func (x *SessionSummary) GetSite() string {
 	return ""
 }
 
-// The freezes that one node has recorded recently.
+func (x *SessionSummary) GetIsCaptureUnverified() bool {
+	if x != nil {
+		return x.IsCaptureUnverified
+	}
+	return false
+}
+
+// The recorded and open freezes that overlap a FreezePeriod.
 type FreezeSummary struct {
 	unknownFields []byte
 	Minutes       []*FreezeMinute `protobuf:"bytes,1,rep,name=minutes,proto3" json:"minutes,omitempty"`
 	Groups        []*FreezeGroup  `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The sessions of the groups BY_SESSION.
+	Sessions []*SessionSummary `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// Snapshot.freezes_complete_since_ms.
+	CompleteSinceMs int64 `protobuf:"varint,4,opt,name=complete_since_ms,json=completeSinceMs,proto3" json:"completeSinceMs,omitempty"`
+	// Sessions whose limit of records may have removed freezes of the period.
+	TruncatedSessionCount uint64 `protobuf:"varint,5,opt,name=truncated_session_count,json=truncatedSessionCount,proto3" json:"truncatedSessionCount,omitempty"`
+	// The groups with the least frozen time were omitted, so sums with other summaries are lower bounds.
+	HasOmittedGroups bool `protobuf:"varint,6,opt,name=has_omitted_groups,json=hasOmittedGroups,proto3" json:"hasOmittedGroups,omitempty"`
 }
 
 func (x *FreezeSummary) Reset() {
@@ -1520,6 +1848,34 @@ func (x *FreezeSummary) GetGroups() []*FreezeGroup {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *FreezeSummary) GetSessions() []*SessionSummary {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *FreezeSummary) GetCompleteSinceMs() int64 {
+	if x != nil {
+		return x.CompleteSinceMs
+	}
+	return 0
+}
+
+func (x *FreezeSummary) GetTruncatedSessionCount() uint64 {
+	if x != nil {
+		return x.TruncatedSessionCount
+	}
+	return 0
+}
+
+func (x *FreezeSummary) GetHasOmittedGroups() bool {
+	if x != nil {
+		return x.HasOmittedGroups
+	}
+	return false
 }
 
 type FreezeMinute struct {
@@ -1557,6 +1913,9 @@ type FreezeGroup struct {
 	TotalMs          uint64          `protobuf:"varint,4,opt,name=total_ms,json=totalMs,proto3" json:"totalMs,omitempty"`
 	LongestMs        uint32          `protobuf:"varint,5,opt,name=longest_ms,json=longestMs,proto3" json:"longestMs,omitempty"`
 	LongestSessionId string          `protobuf:"bytes,6,opt,name=longest_session_id,json=longestSessionId,proto3" json:"longestSessionId,omitempty"`
+	// Parts of count.
+	OpenCount        uint64 `protobuf:"varint,7,opt,name=open_count,json=openCount,proto3" json:"openCount,omitempty"`
+	ApproximateCount uint64 `protobuf:"varint,8,opt,name=approximate_count,json=approximateCount,proto3" json:"approximateCount,omitempty"`
 }
 
 func (x *FreezeGroup) Reset() {
@@ -1605,6 +1964,20 @@ func (x *FreezeGroup) GetLongestSessionId() string {
 		return x.LongestSessionId
 	}
 	return ""
+}
+
+func (x *FreezeGroup) GetOpenCount() uint64 {
+	if x != nil {
+		return x.OpenCount
+	}
+	return 0
+}
+
+func (x *FreezeGroup) GetApproximateCount() uint64 {
+	if x != nil {
+		return x.ApproximateCount
+	}
+	return 0
 }
 
 type SessionDetail struct {
@@ -1803,6 +2176,8 @@ type GatewayStats struct {
 	IsShedding bool `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"isShedding,omitempty"`
 	// The parts of the received messages, by kind.
 	ReceivedParts map[string]*Traffic `protobuf:"bytes,8,rep,name=received_parts,json=receivedParts,proto3" json:"receivedParts,omitempty" protobuf_key:"bytes,1,opt,name=key,proto3" protobuf_val:"bytes,2,opt,name=value,proto3"`
+	// True while healthy peers reach this node much later than the others, so that it sends them there.
+	IsDegraded bool `protobuf:"varint,90,opt,name=is_degraded,json=isDegraded,proto3" json:"isDegraded,omitempty"`
 }
 
 func (x *GatewayStats) Reset() {
@@ -1865,6 +2240,13 @@ func (x *GatewayStats) GetReceivedParts() map[string]*Traffic {
 		return x.ReceivedParts
 	}
 	return nil
+}
+
+func (x *GatewayStats) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
+	}
+	return false
 }
 
 type Traffic struct {
@@ -2086,6 +2468,8 @@ func (m *LeaderMessage) CloneVT() *LeaderMessage {
 	r.Renewals = protobuf_go_lite.CloneVTSlice(m.Renewals)
 	r.SentAt = protobuf_go_lite.CloneVTValue(m.SentAt)
 	r.LostSockets = protobuf_go_lite.CloneVTSlice(m.LostSockets)
+	r.EndorsementRequest = protobuf_go_lite.CloneVTValue(m.EndorsementRequest)
+	r.EndorsementReply = protobuf_go_lite.CloneVTValue(m.EndorsementReply)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2141,7 +2525,6 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 	}
 	r := new(GatewayMessage)
 	r.StatsCallId = m.StatsCallId
-	r.FreezeMinuteCount = m.FreezeMinuteCount
 	r.Incarnation = m.Incarnation
 	r.Delivery = protobuf_go_lite.CloneVTValue(m.Delivery)
 	r.CallResult = protobuf_go_lite.CloneVTValue(m.CallResult)
@@ -2150,6 +2533,7 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 	r.SocketDemand = protobuf_go_lite.ClonePtr(m.SocketDemand)
 	r.SharedClock = protobuf_go_lite.CloneVTValue(m.SharedClock)
 	r.DeviceChoices = protobuf_go_lite.CloneVTValue(m.DeviceChoices)
+	r.ServiceQuality = protobuf_go_lite.CloneVTValue(m.ServiceQuality)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2157,6 +2541,26 @@ func (m *GatewayMessage) CloneVT() *GatewayMessage {
 }
 
 func (m *GatewayMessage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *ServiceQuality) CloneVT() *ServiceQuality {
+	if m == nil {
+		return (*ServiceQuality)(nil)
+	}
+	r := new(ServiceQuality)
+	r.ComplaintCount = m.ComplaintCount
+	r.SocketCount = m.SocketCount
+	r.MaxSocketCount = m.MaxSocketCount
+	r.IsSaturated = m.IsSaturated
+	r.Region = m.Region
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *ServiceQuality) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2212,6 +2616,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.StoredCreatedAtMs = m.StoredCreatedAtMs
 	r.Site = m.Site
 	r.DatesStart = m.DatesStart
+	r.IsTokenExternal = m.IsTokenExternal
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2234,6 +2639,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Attach = m.Attach
 	r.Closed = m.Closed
 	r.ClosedByPeer = m.ClosedByPeer
+	r.HasFarewell = m.HasFarewell
 	r.ReportNumber = m.ReportNumber
 	r.PictureTimeMs = m.PictureTimeMs
 	r.EvidenceAgeMs = m.EvidenceAgeMs
@@ -2368,6 +2774,62 @@ func (m *AdmissionDecision) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *EndorsementRequest) CloneVT() *EndorsementRequest {
+	if m == nil {
+		return (*EndorsementRequest)(nil)
+	}
+	r := new(EndorsementRequest)
+	r.Shard = m.Shard
+	r.Term = m.Term
+	r.SentAtMs = m.SentAtMs
+	r.IsEndorsed = m.IsEndorsed
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *EndorsementRequest) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *EndorsementReply) CloneVT() *EndorsementReply {
+	if m == nil {
+		return (*EndorsementReply)(nil)
+	}
+	r := new(EndorsementReply)
+	r.Request = protobuf_go_lite.CloneVTValue(m.Request)
+	r.Shards = protobuf_go_lite.CloneSlice(m.Shards)
+	r.DurationsMs = protobuf_go_lite.CloneSlice(m.DurationsMs)
+	r.RelayShares = protobuf_go_lite.CloneVTSlice(m.RelayShares)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *EndorsementReply) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RelayShare) CloneVT() *RelayShare {
+	if m == nil {
+		return (*RelayShare)(nil)
+	}
+	r := new(RelayShare)
+	r.RelayId = m.RelayId
+	r.Share = m.Share
+	r.SilenceMs = m.SilenceMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RelayShare) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (m *Call) CloneVT() *Call {
 	if m == nil {
 		return (*Call)(nil)
@@ -2381,6 +2843,8 @@ func (m *Call) CloneVT() *Call {
 	r.Query = protobuf_go_lite.CloneVTValue(m.Query)
 	r.Restore = protobuf_go_lite.CloneVTValue(m.Restore)
 	r.Guard = protobuf_go_lite.CloneVTValue(m.Guard)
+	r.FreezePeriod = protobuf_go_lite.CloneVTValue(m.FreezePeriod)
+	r.CallChange = protobuf_go_lite.CloneVTValue(m.CallChange)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2388,6 +2852,23 @@ func (m *Call) CloneVT() *Call {
 }
 
 func (m *Call) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *FreezePeriod) CloneVT() *FreezePeriod {
+	if m == nil {
+		return (*FreezePeriod)(nil)
+	}
+	r := new(FreezePeriod)
+	r.FirstMinute = m.FirstMinute
+	r.LastMinute = m.LastMinute
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *FreezePeriod) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2450,6 +2931,7 @@ func (m *CallResult) CloneVT() *CallResult {
 	r.Stats = protobuf_go_lite.CloneVTValue(m.Stats)
 	r.Snapshot = protobuf_go_lite.CloneBytes(m.Snapshot)
 	r.Freezes = protobuf_go_lite.CloneVTValue(m.Freezes)
+	r.Calls = protobuf_go_lite.CloneVTSlice(m.Calls)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2457,6 +2939,23 @@ func (m *CallResult) CloneVT() *CallResult {
 }
 
 func (m *CallResult) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *CallDetail) CloneVT() *CallDetail {
+	if m == nil {
+		return (*CallDetail)(nil)
+	}
+	r := new(CallDetail)
+	r.Call = protobuf_go_lite.CloneVTValue(m.Call)
+	r.Sessions = protobuf_go_lite.CloneVTSlice(m.Sessions)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *CallDetail) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2480,6 +2979,7 @@ func (m *SessionSummary) CloneVT() *SessionSummary {
 	r.SortKey = m.SortKey
 	r.LongestFreezeMs = m.LongestFreezeMs
 	r.Site = m.Site
+	r.IsCaptureUnverified = m.IsCaptureUnverified
 	r.LatestFreeze = protobuf_go_lite.CloneVTValue(m.LatestFreeze)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2496,8 +2996,12 @@ func (m *FreezeSummary) CloneVT() *FreezeSummary {
 		return (*FreezeSummary)(nil)
 	}
 	r := new(FreezeSummary)
+	r.CompleteSinceMs = m.CompleteSinceMs
+	r.TruncatedSessionCount = m.TruncatedSessionCount
+	r.HasOmittedGroups = m.HasOmittedGroups
 	r.Minutes = protobuf_go_lite.CloneVTSlice(m.Minutes)
 	r.Groups = protobuf_go_lite.CloneVTSlice(m.Groups)
+	r.Sessions = protobuf_go_lite.CloneVTSlice(m.Sessions)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2536,6 +3040,8 @@ func (m *FreezeGroup) CloneVT() *FreezeGroup {
 	r.TotalMs = m.TotalMs
 	r.LongestMs = m.LongestMs
 	r.LongestSessionId = m.LongestSessionId
+	r.OpenCount = m.OpenCount
+	r.ApproximateCount = m.ApproximateCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2635,6 +3141,7 @@ func (m *GatewayStats) CloneVT() *GatewayStats {
 	r.ReceivedMessages = m.ReceivedMessages
 	r.UnavailableReplies = m.UnavailableReplies
 	r.IsShedding = m.IsShedding
+	r.IsDegraded = m.IsDegraded
 	r.ReceivedParts = protobuf_go_lite.CloneVTMap(m.ReceivedParts)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2758,6 +3265,12 @@ func (this *LeaderMessage) EqualVT(that *LeaderMessage) bool {
 	if this.IsRestoreImpossible != that.IsRestoreImpossible {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.EndorsementRequest, that.EndorsementRequest) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.EndorsementReply, that.EndorsementReply) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2848,9 +3361,6 @@ func (this *GatewayMessage) EqualVT(that *GatewayMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Guard, that.Guard) {
 		return false
 	}
-	if this.FreezeMinuteCount != that.FreezeMinuteCount {
-		return false
-	}
 	if !protobuf_go_lite.EqualPtr(this.SocketDemand, that.SocketDemand) {
 		return false
 	}
@@ -2863,11 +3373,45 @@ func (this *GatewayMessage) EqualVT(that *GatewayMessage) bool {
 	if !protobuf_go_lite.IsEqualVT(this.DeviceChoices, that.DeviceChoices) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.ServiceQuality, that.ServiceQuality) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *GatewayMessage) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*GatewayMessage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ServiceQuality) EqualVT(that *ServiceQuality) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ComplaintCount != that.ComplaintCount {
+		return false
+	}
+	if this.SocketCount != that.SocketCount {
+		return false
+	}
+	if this.MaxSocketCount != that.MaxSocketCount {
+		return false
+	}
+	if this.IsSaturated != that.IsSaturated {
+		return false
+	}
+	if this.Region != that.Region {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ServiceQuality) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*ServiceQuality)
 	if !ok {
 		return false
 	}
@@ -2965,6 +3509,9 @@ func (this *Socket) EqualVT(that *Socket) bool {
 	if this.StoredCreatedAtMs != that.StoredCreatedAtMs {
 		return false
 	}
+	if this.IsTokenExternal != that.IsTokenExternal {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3027,6 +3574,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.InstanceAgeMs, that.InstanceAgeMs) {
+		return false
+	}
+	if this.HasFarewell != that.HasFarewell {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3207,6 +3757,87 @@ func (this *AdmissionDecision) EqualMessageVT(thatMsg any) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *EndorsementRequest) EqualVT(that *EndorsementRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Shard != that.Shard {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	if this.SentAtMs != that.SentAtMs {
+		return false
+	}
+	if this.IsEndorsed != that.IsEndorsed {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *EndorsementRequest) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*EndorsementRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *EndorsementReply) EqualVT(that *EndorsementReply) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Request, that.Request) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.Shards, that.Shards) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.DurationsMs, that.DurationsMs) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.RelayShares, that.RelayShares, func() *RelayShare { return &RelayShare{} }) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *EndorsementReply) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*EndorsementReply)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RelayShare) EqualVT(that *RelayShare) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RelayId != that.RelayId {
+		return false
+	}
+	if this.Share != that.Share {
+		return false
+	}
+	if this.SilenceMs != that.SilenceMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RelayShare) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*RelayShare)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Call) EqualVT(that *Call) bool {
 	if this == that {
 		return true
@@ -3237,11 +3868,39 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.AcceptsResultChannels != that.AcceptsResultChannels {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.FreezePeriod, that.FreezePeriod) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.CallChange, that.CallChange) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Call) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Call)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FreezePeriod) EqualVT(that *FreezePeriod) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FirstMinute != that.FirstMinute {
+		return false
+	}
+	if this.LastMinute != that.LastMinute {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FreezePeriod) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*FreezePeriod)
 	if !ok {
 		return false
 	}
@@ -3357,11 +4016,36 @@ func (this *CallResult) EqualVT(that *CallResult) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Freezes, that.Freezes) {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Calls, that.Calls, func() *CallDetail { return &CallDetail{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *CallResult) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*CallResult)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CallDetail) EqualVT(that *CallDetail) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Call, that.Call) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Sessions, that.Sessions, func() *SessionSummary { return &SessionSummary{} }) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CallDetail) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*CallDetail)
 	if !ok {
 		return false
 	}
@@ -3421,6 +4105,9 @@ func (this *SessionSummary) EqualVT(that *SessionSummary) bool {
 	if this.Site != that.Site {
 		return false
 	}
+	if this.IsCaptureUnverified != that.IsCaptureUnverified {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3441,6 +4128,18 @@ func (this *FreezeSummary) EqualVT(that *FreezeSummary) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.Groups, that.Groups, func() *FreezeGroup { return &FreezeGroup{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Sessions, that.Sessions, func() *SessionSummary { return &SessionSummary{} }) {
+		return false
+	}
+	if this.CompleteSinceMs != that.CompleteSinceMs {
+		return false
+	}
+	if this.TruncatedSessionCount != that.TruncatedSessionCount {
+		return false
+	}
+	if this.HasOmittedGroups != that.HasOmittedGroups {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3497,6 +4196,12 @@ func (this *FreezeGroup) EqualVT(that *FreezeGroup) bool {
 		return false
 	}
 	if this.LongestSessionId != that.LongestSessionId {
+		return false
+	}
+	if this.OpenCount != that.OpenCount {
+		return false
+	}
+	if this.ApproximateCount != that.ApproximateCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3654,6 +4359,9 @@ func (this *GatewayStats) EqualVT(that *GatewayStats) bool {
 	if !protobuf_go_lite.EqualVTMapImplicit(this.ReceivedParts, that.ReceivedParts, func() *Traffic { return &Traffic{} }) {
 		return false
 	}
+	if this.IsDegraded != that.IsDegraded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3804,6 +4512,30 @@ func (m *LeaderMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.EndorsementReply != nil {
+		size, err := m.EndorsementReply.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
+	}
+	if m.EndorsementRequest != nil {
+		size, err := m.EndorsementRequest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.IsRestoreImpossible {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsRestoreImpossible)
@@ -4050,6 +4782,18 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ServiceQuality != nil {
+		size, err := m.ServiceQuality.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.DeviceChoices != nil {
 		size, err := m.DeviceChoices.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4083,11 +4827,6 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.SocketDemand))
 		i--
 		dAtA[i] = 0x58
-	}
-	if m.FreezeMinuteCount != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreezeMinuteCount))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.Guard != nil {
 		size, err := m.Guard.MarshalToSizedBufferVT(dAtA[:i])
@@ -4128,6 +4867,63 @@ func (m *GatewayMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ServiceQuality) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ServiceQuality) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ServiceQuality) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Region) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Region)
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.IsSaturated {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsSaturated)
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.MaxSocketCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxSocketCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.SocketCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SocketCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.ComplaintCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ComplaintCount))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4250,6 +5046,13 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsTokenExternal {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsTokenExternal)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.StoredCreatedAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoredCreatedAtMs))
 		i--
@@ -4360,6 +5163,13 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasFarewell {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasFarewell)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.InstanceAgeMs != nil {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.InstanceAgeMs))
@@ -4828,6 +5638,169 @@ func (m *AdmissionDecision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *EndorsementRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EndorsementRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EndorsementRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsEndorsed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsEndorsed)
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SentAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Term != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Shard != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Shard))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EndorsementReply) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EndorsementReply) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EndorsementReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.RelayShares) > 0 {
+		for iNdEx := len(m.RelayShares) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RelayShares[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.DurationsMs) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.DurationsMs)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Shards) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Shards)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Request != nil {
+		size, err := m.Request.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RelayShare) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RelayShare) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RelayShare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SilenceMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SilenceMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Share != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Share))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.RelayId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.RelayId)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Call) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4856,6 +5829,30 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.CallChange != nil {
+		size, err := m.CallChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
+	if m.FreezePeriod != nil {
+		size, err := m.FreezePeriod.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.AcceptsResultChannels {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AcceptsResultChannels)
@@ -4909,6 +5906,48 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Id != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FreezePeriod) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FreezePeriod) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FreezePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LastMinute != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastMinute))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstMinute != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FirstMinute))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -5073,6 +6112,20 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Calls) > 0 {
+		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Calls[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.Freezes != nil {
 		size, err := m.Freezes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5153,6 +6206,60 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *CallDetail) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CallDetail) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CallDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Sessions) > 0 {
+		for iNdEx := len(m.Sessions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Sessions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Call != nil {
+		size, err := m.Call.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *SessionSummary) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5181,6 +6288,13 @@ func (m *SessionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsCaptureUnverified {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsCaptureUnverified)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Site) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
@@ -5301,6 +6415,33 @@ func (m *FreezeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.HasOmittedGroups {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasOmittedGroups)
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.TruncatedSessionCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TruncatedSessionCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.CompleteSinceMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CompleteSinceMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Sessions) > 0 {
+		for iNdEx := len(m.Sessions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Sessions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5405,6 +6546,16 @@ func (m *FreezeGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ApproximateCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ApproximateCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.OpenCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenCount))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.LongestSessionId) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.LongestSessionId)
@@ -5727,6 +6878,13 @@ func (m *GatewayStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.IsDegraded {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsDegraded)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.ReceivedParts) > 0 {
 		for k := range m.ReceivedParts {
 			v := m.ReceivedParts[k]
@@ -6040,6 +7198,14 @@ func (m *LeaderMessage) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.AsksAboutRestore)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsRestoreImpossible)
+	if m.EndorsementRequest != nil {
+		l = m.EndorsementRequest.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.EndorsementReply != nil {
+		l = m.EndorsementReply.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6093,7 +7259,6 @@ func (m *GatewayMessage) SizeVT() (n int) {
 		l = m.Guard.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeMinuteCount)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.SocketDemand)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Incarnation)
 	if m.SharedClock != nil {
@@ -6104,6 +7269,25 @@ func (m *GatewayMessage) SizeVT() (n int) {
 		l = m.DeviceChoices.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	if m.ServiceQuality != nil {
+		l = m.ServiceQuality.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ServiceQuality) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ComplaintCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SocketCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxSocketCount)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsSaturated)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Region)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6158,6 +7342,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UncheckedSocketLimit)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.StoredCreatedAtMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsTokenExternal)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6199,6 +7384,7 @@ func (m *Forward) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.PictureTimeMs)
 	n += protobuf_go_lite.SizeVarintPtr(2, m.InstanceAgeMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasFarewell)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6305,6 +7491,53 @@ func (m *AdmissionDecision) SizeVT() (n int) {
 	return n
 }
 
+func (m *EndorsementRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Shard)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SentAtMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsEndorsed)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *EndorsementReply) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Request != nil {
+		l = m.Request.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Shards)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.DurationsMs)
+	for _, e := range m.RelayShares {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RelayShare) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.RelayId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Share)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SilenceMs)
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Call) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6328,6 +7561,26 @@ func (m *Call) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.AcceptsResultChannels)
+	if m.FreezePeriod != nil {
+		l = m.FreezePeriod.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.CallChange != nil {
+		l = m.CallChange.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FreezePeriod) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FirstMinute)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastMinute)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6394,6 +7647,28 @@ func (m *CallResult) SizeVT() (n int) {
 		l = m.Freezes.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	for _, e := range m.Calls {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CallDetail) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Call != nil {
+		l = m.Call.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	for _, e := range m.Sessions {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6423,6 +7698,7 @@ func (m *SessionSummary) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SortKey)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LongestFreezeMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.Site)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsCaptureUnverified)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6441,6 +7717,13 @@ func (m *FreezeSummary) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	for _, e := range m.Sessions {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.CompleteSinceMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TruncatedSessionCount)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasOmittedGroups)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6472,6 +7755,8 @@ func (m *FreezeGroup) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TotalMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LongestMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.LongestSessionId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ApproximateCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6580,6 +7865,7 @@ func (m *GatewayStats) SizeVT() (n int) {
 		mapEntrySize := protobuf_go_lite.SizeStringValue(1, k) + protobuf_go_lite.SizeMessage(1, l)
 		n += protobuf_go_lite.SizeMessage(1, mapEntrySize)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsDegraded)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6796,6 +8082,36 @@ func (m *LeaderMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsRestoreImpossible = bool(v)
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndorsementRequest", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.EndorsementRequest == nil {
+				m.EndorsementRequest = &EndorsementRequest{}
+			}
+			if err := m.EndorsementRequest.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndorsementReply", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.EndorsementReply == nil {
+				m.EndorsementReply = &EndorsementReply{}
+			}
+			if err := m.EndorsementReply.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7198,15 +8514,6 @@ func (m *GatewayMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FreezeMinuteCount", wireType)
-			}
-			m.FreezeMinuteCount = 0
-			m.FreezeMinuteCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SocketDemand", wireType)
@@ -7258,6 +8565,110 @@ func (m *GatewayMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceQuality", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.ServiceQuality == nil {
+				m.ServiceQuality = &ServiceQuality{}
+			}
+			if err := m.ServiceQuality.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ServiceQuality) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ServiceQuality: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ServiceQuality: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComplaintCount", wireType)
+			}
+			m.ComplaintCount = 0
+			m.ComplaintCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SocketCount", wireType)
+			}
+			m.SocketCount = 0
+			m.SocketCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSocketCount", wireType)
+			}
+			m.MaxSocketCount = 0
+			m.MaxSocketCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSaturated", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsSaturated = bool(v)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Region = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7570,6 +8981,16 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTokenExternal", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsTokenExternal = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7813,6 +9234,16 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.InstanceAgeMs = &v
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFarewell", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasFarewell = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8355,6 +9786,285 @@ func (m *AdmissionDecision) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *EndorsementRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EndorsementRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EndorsementRequest: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+			}
+			m.Shard = 0
+			m.Shard, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			m.Term, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtMs", wireType)
+			}
+			m.SentAtMs = 0
+			m.SentAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEndorsed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsEndorsed = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EndorsementReply) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EndorsementReply: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EndorsementReply: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Request == nil {
+				m.Request = &EndorsementRequest{}
+			}
+			if err := m.Request.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Shards = append(m.Shards, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Shards) == 0 {
+					m.Shards = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Shards = append(m.Shards, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+			}
+		case 3:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.DurationsMs = append(m.DurationsMs, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.DurationsMs) == 0 {
+					m.DurationsMs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.DurationsMs = append(m.DurationsMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurationsMs", wireType)
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayShares", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RelayShares = append(m.RelayShares, &RelayShare{})
+			if err := m.RelayShares[len(m.RelayShares)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RelayShare) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RelayShare: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RelayShare: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RelayId = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Share", wireType)
+			}
+			m.Share = 0
+			m.Share, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceMs", wireType)
+			}
+			m.SilenceMs = 0
+			m.SilenceMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *Call) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -8469,6 +10179,96 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.AcceptsResultChannels = bool(v)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezePeriod", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.FreezePeriod == nil {
+				m.FreezePeriod = &FreezePeriod{}
+			}
+			if err := m.FreezePeriod.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallChange", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.CallChange == nil {
+				m.CallChange = &registry.CallChange{}
+			}
+			if err := m.CallChange.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FreezePeriod) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FreezePeriod: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FreezePeriod: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstMinute", wireType)
+			}
+			m.FirstMinute = 0
+			m.FirstMinute, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastMinute", wireType)
+			}
+			m.LastMinute = 0
+			m.LastMinute, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8890,6 +10690,89 @@ func (m *CallResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Calls = append(m.Calls, &CallDetail{})
+			if err := m.Calls[len(m.Calls)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CallDetail) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CallDetail: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CallDetail: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Call == nil {
+				m.Call = &registry.Call{}
+			}
+			if err := m.Call.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sessions", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Sessions = append(m.Sessions, &SessionSummary{})
+			if err := m.Sessions[len(m.Sessions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9096,6 +10979,16 @@ func (m *SessionSummary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Site = v
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCaptureUnverified", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsCaptureUnverified = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9164,6 +11057,47 @@ func (m *FreezeSummary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sessions", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Sessions = append(m.Sessions, &SessionSummary{})
+			if err := m.Sessions[len(m.Sessions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteSinceMs", wireType)
+			}
+			m.CompleteSinceMs = 0
+			m.CompleteSinceMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedSessionCount", wireType)
+			}
+			m.TruncatedSessionCount = 0
+			m.TruncatedSessionCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOmittedGroups", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasOmittedGroups = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9328,6 +11262,24 @@ func (m *FreezeGroup) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.LongestSessionId = v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenCount", wireType)
+			}
+			m.OpenCount = 0
+			m.OpenCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApproximateCount", wireType)
+			}
+			m.ApproximateCount = 0
+			m.ApproximateCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9853,6 +11805,16 @@ func (m *GatewayStats) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReceivedParts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDegraded", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsDegraded = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

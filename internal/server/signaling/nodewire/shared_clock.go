@@ -3,6 +3,8 @@ package nodewire
 import (
 	"sync"
 	"time"
+
+	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -28,6 +30,9 @@ type SharedClock struct {
 	originMs   int64
 	startedAt  time.Time
 	isCompared bool
+	// change is the newest replacement of a clock that may have dated something, at changedAt, or nil.
+	change    *wire.ClockChange
+	changedAt time.Time
 }
 
 // NewSharedClock returns a SharedClock that starts at its first use.
@@ -57,6 +62,10 @@ func (c *SharedClock) HandleReading(reading *SharedClockReading) (needsAnswer bo
 	leadMs := reading.AgeMs - c.measureAge().Milliseconds()
 	if reading.OriginMs == c.originMs && leadMs > minCatchUpMs || leadMs > seniorityMs ||
 		reading.OriginMs < c.originMs && leadMs > -tieRangeMs {
+		if (c.isCompared || c.measureAge() >= comparisonTimeout) && reading.OriginMs != c.originMs {
+			c.changedAt = c.source.Now()
+			c.change = &wire.ClockChange{PreviousId: convertToID(c.originMs), Id: convertToID(reading.OriginMs), StepMs: reading.OriginMs - c.originMs + leadMs}
+		}
 		c.originMs, c.startedAt = reading.OriginMs, c.startedAt.Add(-time.Duration(leadMs)*time.Millisecond)
 	}
 	c.isCompared = true
@@ -77,4 +86,30 @@ func (c *SharedClock) GetOffsetMs() (offsetMs int64, isCompared bool) {
 		offset = 0
 	}
 	return offset.Milliseconds(), c.isCompared || age >= comparisonTimeout
+}
+
+// GetID returns a number that differs between clocks with different origins. It is 0 only for a nil SharedClock.
+func (c *SharedClock) GetID() uint32 {
+	if c == nil {
+		return 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.measureAge()
+	return convertToID(c.originMs)
+}
+
+func convertToID(originMs int64) uint32 { return max(uint32(originMs), 1) }
+
+// ListRecentChanges returns the step by which this node has left a younger clock, as after a partition, if it has.
+func (c *SharedClock) ListRecentChanges() []*wire.ClockChange {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.change == nil || c.source.Now().Sub(c.changedAt) > wire.ClockChangeLifetime {
+		return nil
+	}
+	return []*wire.ClockChange{c.change}
 }

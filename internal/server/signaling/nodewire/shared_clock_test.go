@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // offsetClock has a wall clock that is wrong by offset.
@@ -70,4 +72,34 @@ func TestExchangesDoNotAdvanceTheSharedClock(t *testing.T) {
 	}
 	offsetMs, _ := clocks[0].GetOffsetMs()
 	require.Zero(t, offsetMs)
+}
+
+func TestNodeStatesItsStepToAnOlderClockOnlyIfItHasUsedItsOwn(t *testing.T) {
+	for isolation, expectedCount := range map[time.Duration]int{time.Second: 0, 5 * time.Second: 1} {
+		now := time.Unix(1_800_000_000, 0)
+		older, younger := nodewire.NewSharedClock(&offsetClock{&now, 0}), nodewire.NewSharedClock(&offsetClock{&now, time.Hour})
+		olderID := older.GetID()
+		now = now.Add(time.Minute)
+		youngerID := younger.GetID()
+		now = now.Add(isolation)
+		younger.HandleReading(older.BuildReading())
+		require.Equal(t, olderID, younger.GetID())
+		require.Len(t, younger.ListRecentChanges(), expectedCount)
+		for _, change := range younger.ListRecentChanges() {
+			require.Equal(t, &wire.ClockChange{PreviousId: youngerID, Id: olderID, StepMs: -time.Hour.Milliseconds()}, change)
+		}
+	}
+}
+
+func TestDelayedLastReadingOfAStoppedNodeDoesNotSetItsClockBack(t *testing.T) {
+	knownissue.ExpectFailure(t, "the clock keeps its ID but has lost time")
+	now := time.Unix(1_800_000_000, 0)
+	stopped, restarted := nodewire.NewSharedClock(&offsetClock{&now, 0}), nodewire.NewSharedClock(&offsetClock{&now, 0})
+	id := stopped.GetID()
+	now = now.Add(time.Minute)
+	reading := stopped.BuildReading()
+	now = now.Add(3 * time.Second)
+	restarted.HandleReading(reading)
+	lostMs, _ := restarted.GetOffsetMs()
+	require.True(t, restarted.GetID() != id || lostMs < 1000, "the clock keeps its ID but has lost time")
 }

@@ -9,6 +9,7 @@ export interface ClientOptions {
   iceServers?: RTCIceServer[];
   standardsOnly?: boolean;
   maxAudioDelay?: number;
+  codec?: "av1";
 }
 
 /** What a page publishes as its microphone: a voice with marker tones, a script, or the device itself. */

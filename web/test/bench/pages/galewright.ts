@@ -9,9 +9,16 @@ export async function joinGalewright({
   reportStatus,
   standardsOnly,
   maxAudioDelay,
+  codec,
 }: JoinOptions): Promise<Client> {
   const { connect } = (await import(new URL("index.js", location.href).href)) as typeof Sdk;
-  const session = await connect({ urls, getToken: (): string => token, standardsOnly, maxAudioDelay });
+  const session = await connect({
+    urls,
+    getToken: (): string => token,
+    standardsOnly,
+    maxAudioDelay,
+    video: { codec },
+  });
   // Earlier builds lack attachPlayer.
   if (Reflect.has(session, "attachPlayer")) session.attachPlayer(video);
   else video.srcObject = session.remoteStream;

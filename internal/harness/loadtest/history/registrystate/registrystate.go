@@ -3,6 +3,8 @@
 package registrystate
 
 import (
+	"time"
+
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/wire"
@@ -13,7 +15,10 @@ func Convert(session *registry.Session) *history.RegistryState {
 	if session == nil {
 		return &history.RegistryState{}
 	}
-	state := &history.RegistryState{State: session.BuildUpdate(0)}
+	state := &history.RegistryState{State: session.BuildUpdate(0).CloneVT(), FrozenTime: time.Duration(session.Freezes.GetTotalMs()) * time.Millisecond}
+	for _, peer := range state.State.Peers {
+		history.RemoveSecret(peer.Instance)
+	}
 	for _, attempt := range session.Attempts {
 		state.Attempts = append(state.Attempts, history.Attempt{
 			Epoch: wire.Epoch(attempt.Epoch), Step: attempt.Step, Outcome: attempt.Outcome,

@@ -107,6 +107,8 @@ type Status struct {
 	FileWindow int
 	// WaitReason is the backpressure that keeps the receiver from finishing a transfer.
 	WaitReason wire.Reason
+	// Tracks holds an encoded TrackStatus for each track that has had a subscription.
+	Tracks []byte
 }
 
 // AppendTo appends the encoded status to buffer.
@@ -115,7 +117,7 @@ func (s Status) AppendTo(buffer []byte) []byte {
 	if s.NeedsKeyframe {
 		flags |= 1
 	}
-	return AppendNumbers(buffer, s.Number, s.NextFragment, uint64(s.FileWindow), flags)
+	return append(AppendNumbers(buffer, s.Number, s.NextFragment, uint64(s.FileWindow), flags), s.Tracks...)
 }
 
 // ParseStatus reverses Status.AppendTo.
@@ -125,5 +127,8 @@ func ParseStatus(body []byte) (Status, error) {
 	status.FileWindow = int(reader.ReadBounded(math.MaxInt32))
 	flags := reader.ReadBounded(math.MaxInt32)
 	status.NeedsKeyframe, status.WaitReason = flags&1 != 0, wire.Reason(flags>>1)
+	if len(reader.Rest) > 0 {
+		status.Tracks = reader.Rest
+	}
 	return status, reader.GetError("status")
 }

@@ -103,6 +103,10 @@ const (
 	// KindSpeech and KindSpeechStatus belong to package speech.
 	KindSpeech
 	KindSpeechStatus
+	// KindStreamFragment is a StreamID other than the zero value, then a KindFragment body of that stream.
+	KindStreamFragment
+	// KindStreamParity is the same for a KindParity body. It follows a subscription to the track.
+	KindStreamParity
 
 	// lastRecordFlag marks a record that extends to the end of the packet.
 	lastRecordFlag = 0x80

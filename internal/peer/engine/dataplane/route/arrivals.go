@@ -118,7 +118,8 @@ func (a *Arrivals) scheduleReport(now time.Duration, mode packet.Mode) {
 		a.dueAt-now <= maxReportDelay-reportInterval {
 		a.dueAt = now
 	}
-	a.dueAt = max(min(a.dueAt, now+maxReportDelay), a.reportedAt+min(a.route.getReportSpacing(), maxReportSpacing))
+	spacing := max(min(a.route.getReportSpacing(), maxReportSpacing), a.route.uplink.budget.reportSpacing)
+	a.dueAt = max(min(a.dueAt, now+maxReportDelay), a.reportedAt+spacing)
 }
 
 func (a *Arrivals) addNumber(number uint64) {

@@ -21,11 +21,17 @@ const (
 	maxMessageQueue       = 12 * time.Millisecond
 )
 
+// HasMedia reports whether the best route has recently carried speech or video.
+func (t *Table) HasMedia(now time.Duration) bool { return t.best != nil && now < t.best.mediaUntil }
+
+// SetMediaElsewhere states whether another leg of the call sends media on the same uplinks.
+func (t *Table) SetMediaElsewhere(hasMedia bool) { t.hasMediaElsewhere = hasMedia }
+
 // getDemand returns what the traffic that route has recently carried needs.
 func (t *Table) getDemand(now time.Duration, route *Route) bandwidth.Demand {
-	demand := bandwidth.Demand{MaxQueue: maxFileQueue}
+	demand := bandwidth.Demand{MaxQueue: maxFileQueue, EssentialRate: t.essentialRate}
 	// Media would wait behind the files of any route that takes them over.
-	if now < route.mediaUntil || t.best != nil && now < t.best.mediaUntil {
+	if now < route.mediaUntil || t.HasMedia(now) || t.hasMediaElsewhere {
 		demand.MaxQueue = maxMediaQueue
 	}
 	if now < min(route.mediaUntil, route.filesUntil) {

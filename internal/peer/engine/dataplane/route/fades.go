@@ -2,9 +2,11 @@ package route
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 // When the capacity collapses, video waits for the file data in flight. A route
@@ -19,6 +21,52 @@ const (
 	// Files may fill the window, so video has a larger one.
 	videoWindowGain = 1.1
 )
+
+// A fading link returns in steps, and often pauses again. journal/fading-links.md has the measurements.
+const (
+	// For pauseCautionTime after a pause, files get only their minimum share, and video half its rate.
+	pauseCautionTime = time.Second
+	// Behind a predicted queue of maxUsefulQueue, a picture would be late and a report outdated.
+	maxUsefulQueue = 900 * time.Millisecond
+	// backloggedReportSpacing then applies to the reports, which wait in that queue too.
+	backloggedReportSpacing = 500 * time.Millisecond
+	// Late reports that are at most maxLateReportGap apart, and show less than maxClearedQueue, have waited in their own direction.
+	maxLateReportGap = 600 * time.Millisecond
+	maxClearedQueue  = 300 * time.Millisecond
+)
+
+// IsFading reports whether the link of the best route delivers irregularly, or has done so and still holds packets
+// at times. The expert sends few bursts that would show the former, so a held packet suffices there.
+func (t *Table) IsFading(now time.Duration) bool {
+	return t.best != nil && slices.ContainsFunc(t.routes, func(route *Route) bool {
+		mayFade := route.uplink.wasIntermittent || t.config.Role == wire.Role_EXPERT
+		return mayFade && route.sharesUplinks(t.best) && (route.Estimator.IsIntermittent() || route.hasHeldPacket(now))
+	})
+}
+
+// IsBacklogged reports whether the newest report of a fading link has predicted a queue of maxUsefulQueue.
+func (t *Table) IsBacklogged(now time.Duration) bool {
+	return t.best != nil && t.best.Estimator.GetQueueDelay() > maxUsefulQueue && t.IsFading(now)
+}
+
+// HasJustPaused reports whether a report was overdue for outageTimeout within the last pauseCautionTime.
+func (r *Route) HasJustPaused(now time.Duration) bool {
+	return r.pausedAt > 0 && now-r.pausedAt < pauseCautionTime
+}
+
+// IsDelivering reports whether reports keep arriving, however late, and show only a short queue.
+func (r *Route) IsDelivering(now time.Duration) bool {
+	return now-r.answeredAt < maxLateReportGap && r.Estimator.GetStandingQueue() < maxClearedQueue
+}
+
+// GetFlightAge returns by how much the age of the oldest unreported packet exceeds the least round trip.
+func (r *Route) GetFlightAge(now time.Duration) time.Duration {
+	if r.history.inFlightSize == 0 {
+		return 0
+	}
+	roundTrip, _ := r.GetDelays()
+	return now - r.history.inFlightSince - roundTrip
+}
 
 // fadeMemory holds the capacity of the deepest recent fade, as of fadedAt. The zero value has seen none.
 type fadeMemory struct {
@@ -36,6 +84,11 @@ func (m *fadeMemory) getRate(now time.Duration) float64 {
 // observeFade follows each report.
 func (r *Route) observeFade(now time.Duration) {
 	estimator := r.Estimator
+	// A link that is slow, or has just become so for good, seems irregular too.
+	isWorking := estimator.GetCapacity() >= 2*throttledRate && estimator.GetQueueDelay() < jitterTime
+	if estimator.IsIntermittent() && isWorking && r.uplink.trial.deliveredTime >= throttlingTimeout {
+		r.uplink.wasIntermittent = true
+	}
 	if estimator.IsIntermittent() && estimator.GetStandingQueue() >= overdueTimeout &&
 		estimator.GetCapacity() < r.fade.getRate(now) {
 		r.fade = fadeMemory{estimator.GetCapacity(), now}
@@ -47,6 +100,9 @@ func (r *Route) getFileWindow() float64 {
 	window := r.Estimator.GetWindow()
 	if r.fade.rate == 0 || r.mediaUntil <= r.sentAt {
 		return window
+	}
+	if r.HasJustPaused(r.sentAt) {
+		return 0
 	}
 	margin := max(bandwidth.GetSendSize(fadeDrainTime, r.fade.getRate(r.sentAt)), minFadeSize)
 	return min(window, bandwidth.GetSendSize(r.Estimator.GetRoundTrip(), r.Estimator.GetRate())+margin)

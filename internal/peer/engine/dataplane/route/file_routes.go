@@ -24,7 +24,8 @@ func (t *Table) selectFileLeaders(now time.Duration) {
 			t.addFileLeader(now, func(route *Route) bool { return route.uplink == leader.uplink && route.GetCost() == cost })
 		}
 	}
-	if t.config.Role == wire.Role_FIELD {
+	t.omitOtherBackups()
+	if t.config.Role.IsMobile() {
 		// Its own uplinks are the bottlenecks, in which a second flow would compete with the video.
 		return
 	}
@@ -43,12 +44,37 @@ func (t *Table) selectFileLeaders(now time.Duration) {
 func (t *Table) findFileCost() wire.UplinkCost {
 	cost := t.best.GetCost()
 	for _, route := range t.routes {
-		isTimely := max(route.lateness, route.Estimator.GetStandingQueue()) < 2*outageTimeout
-		if isTimely && !route.mtu.isBlocked && t.isUsable(route) {
-			cost = min(cost, route.GetCost())
+		if route.GetCost() < cost && t.deliversFiles(route) && !t.isOutpacedByBackup(route) {
+			cost = route.GetCost()
 		}
 	}
 	return cost
+}
+
+func (t *Table) deliversFiles(route *Route) bool {
+	isTimely := max(route.lateness, route.Estimator.GetStandingQueue()) < 2*outageTimeout
+	return isTimely && !route.mtu.isBlocked && t.isUsable(route)
+}
+
+// isOutpacedByBackup reports whether the best route is a backup, and route carries less than half of
+// its rate and less than ReservedFileRate. Files would take minutes there, and their saves would stall.
+// An uplink that has never delivered twice ReservedFileRate is narrow, not impaired, and keeps the files.
+func (t *Table) isOutpacedByBackup(route *Route) bool {
+	if route.uplink.arrivals.peakRate < 2*ReservedFileRate {
+		return false
+	}
+	goodput := route.Estimator.GetRate() * getRepairProbability(route.uplink.loss.GetRatio(0))
+	return t.best.GetCost() == wire.CostBackup && goodput < min(ReservedFileRate, t.best.Estimator.GetRate()/2)
+}
+
+// omitOtherBackups keeps files on the preferred backup while that delivers, also beside an unmetered uplink that is only silent.
+func (t *Table) omitOtherBackups() {
+	isOnPreferred := func(route *Route) bool { return route.uplink.name == t.preferredBackup }
+	if t.preferredBackup != "" && slices.ContainsFunc(t.fileLeaders, func(route *Route) bool { return isOnPreferred(route) && t.deliversFiles(route) }) {
+		t.fileLeaders = slices.DeleteFunc(t.fileLeaders, func(route *Route) bool {
+			return route.uplink.cost == wire.CostBackup && !isOnPreferred(route)
+		})
+	}
 }
 
 // addFileLeader adds the best route for which isCandidate is true, and reports whether there is one.

@@ -28,6 +28,8 @@ type Payload struct {
 	Kind packet.Kind
 	// IsPartial marks a piece of a record other than the last, or a copy. Neither resolves the payload.
 	IsPartial bool
+	// Track is that of a video fragment.
+	Track wire.TrackIndex
 	// ID is the index of a video fragment, or the ID of a message record.
 	ID      uint64
 	Segment transfer.Segment
@@ -236,7 +238,10 @@ func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
 		switch {
 		case sent.isResolved:
 			h.lossRunCount = 0
-			h.summary.Outcomes = append(h.summary.Outcomes, bandwidth.Outcome{SentAt: sent.sentAt})
+			// Only losses of payload count, so the arrivals of other packets would make small packets seem immune to loss.
+			if sent.payload.Kind != 0 && sent.payload.Kind != packet.KindPadding {
+				h.summary.Outcomes = append(h.summary.Outcomes, bandwidth.Outcome{SentAt: sent.sentAt, Size: int(sent.size)})
+			}
 		case sent.sentAt > h.arrivedSentAt-h.reorderWindow:
 			return
 		case number >= h.outageEnd && sent.payload.Kind != packet.KindPadding:
@@ -244,7 +249,7 @@ func (h *sendHistory) detectLosses(report *packet.Report, mtu *mtuSearch) {
 			// A packet before the first range may have arrived, and only its reports were lost.
 			isCounted := number > report.Ranges[0].Start && sent.payload.Kind != 0 && mtu.allowsSize(int(sent.size))
 			if isCounted && h.lossRunCount < 2*bandwidth.MaxLossRunCount {
-				h.summary.Outcomes = append(h.summary.Outcomes, bandwidth.Outcome{SentAt: sent.sentAt, IsLost: true})
+				h.summary.Outcomes = append(h.summary.Outcomes, bandwidth.Outcome{SentAt: sent.sentAt, Size: int(sent.size), IsLost: true})
 			}
 			if h.lossRunCount++; h.lossRunCount <= bandwidth.MaxLossRunCount && isCounted {
 				h.summary.PacketCount++

@@ -17,11 +17,15 @@ const (
 // HasHeldPackets reports whether a route on the same pair of uplinks as route is narrow, or has recently held a packet.
 func (t *Table) HasHeldPackets(now time.Duration, route *Route) bool {
 	for _, other := range t.routes {
-		if (other.heldAt > 0 && now-other.heldAt < holdingMemory || other.IsNarrow(now)) && other.sharesUplinks(route) {
+		if (other.hasHeldPacket(now) || other.IsNarrow(now)) && other.sharesUplinks(route) {
 			return true
 		}
 	}
 	return false
+}
+
+func (r *Route) hasHeldPacket(now time.Duration) bool {
+	return r.heldAt > 0 && now-r.heldAt < holdingMemory
 }
 
 func (r *Route) sharesUplinks(other *Route) bool {

@@ -22,6 +22,7 @@ func (r *Route) getLoadedRoundTrip() time.Duration {
 
 // trackNarrowLink follows each report of new arrivals. A route that delivers nothing has failed, and is not narrow.
 func (r *Route) trackNarrowLink(now time.Duration) {
+	r.uplink.budget.incoming.addReturnQueue(now, r.Estimator.GetReturnQueue())
 	if r.isIdle || r.getLoadedRoundTrip() <= narrowDelay {
 		return
 	}
@@ -49,8 +50,9 @@ func (r *Route) IsNarrow(now time.Duration) bool {
 
 // sharesNarrowLink reports whether the probes of r wait about as long as the payload of leader, a slow route of the
 // same uplinks. One packet there changes a prediction by more than any cost, so a lower one is noise.
+// The budget allows few probes, so a short round trip may also be outdated.
 func (r *Route) sharesNarrowLink(now time.Duration, leader *Route) bool {
 	isFull := leader.IsNarrow(now) && leader.lateness < outageTimeout || leader.isSlow(now) && !leader.IsSilent()
 	return r != leader && r.sharesUplinks(leader) && isFull &&
-		!leader.mtu.isBlocked && 2*r.getLoadedRoundTrip() > leader.getLoadedRoundTrip()
+		!leader.mtu.isBlocked && (2*r.getLoadedRoundTrip() > leader.getLoadedRoundTrip() || !r.hasBypassed(leader))
 }

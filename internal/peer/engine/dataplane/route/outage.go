@@ -85,7 +85,8 @@ func (r *Route) refutesOutage(report *packet.Report) bool {
 func (r *Route) resetAfterOutage(now time.Duration) {
 	r.history.markPayloadsLost(AllPayloads)
 	r.history.forgetFlight()
-	r.Estimator.Restart(restartShare)
+	// The longer the outage, the less the link that returns has in common with the earlier one.
+	r.Estimator.Restart(restartShare * min(idleTimeout.Seconds()/(now-r.answeredAt).Seconds(), 1))
 	r.pacer, r.isStalled = pacer{}, false
 	r.resumedAt, r.peerProbedAt = now, now
 }

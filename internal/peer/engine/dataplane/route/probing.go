@@ -87,7 +87,7 @@ func (t *Table) IsSearching(now time.Duration) bool { return now == t.searchedAt
 // getProbeTime returns when the next probe of route is due, unless a packet arrives first.
 func (t *Table) getProbeTime(route *Route) time.Duration {
 	if route.probedAt == 0 {
-		return 0
+		return route.getBudgetTime()
 	}
 	interval := idleProbeInterval
 	if leader := route.uplink.leader; leader != nil && leader.delay >= overdueTimeout ||
@@ -97,6 +97,9 @@ func (t *Table) getProbeTime(route *Route) time.Duration {
 	if t.best != nil && route.GetCost() < t.best.GetCost() && route.getRankedLossRatio() > maxInheritedLoss/2 {
 		// Only probes can show that the cheaper route has stopped losing packets.
 		interval = probeInterval
+	}
+	if route.IsStream() && route.uplink.trial.isSearchingOvertaking(route.probedAt) {
+		interval = min(interval, overtakingProbeInterval)
 	}
 	if max(route.probedAt, route.heardAt) < t.failedAt {
 		// Another route has taken over before this one was probed.
@@ -113,7 +116,8 @@ func (t *Table) getProbeTime(route *Route) time.Duration {
 		interval = min(max((route.probedAt-dueAt)/probeBackoffDivisor, probeInterval), interval)
 		probeAt = max(dueAt+overdueTimeout, route.probedAt+interval)
 	}
-	return max(probeAt, route.probedAt+t.getProbeSpacing(), t.getHeldProbeTime(route))
+	probeAt = min(probeAt, t.audit.getProbeTime(route))
+	return max(probeAt, route.probedAt+t.getProbeSpacing(), t.getHeldProbeTime(route), route.getBudgetTime())
 }
 
 // needsUplink reports whether route is silent on another uplink than the best route, which carries less than
@@ -134,7 +138,7 @@ func (t *Table) getSearchTime() time.Duration {
 		t.best.Estimator.GetRoundTrip()/10,
 		outageProbeInterval,
 	)
-	if t.config.Role == wire.Role_FIELD && t.best.IsSilent() {
+	if t.config.Role.IsMobile() && t.best.IsSilent() {
 		interval = max(interval, probeInterval)
 	}
 	return max(t.getOutageTime(), t.searchedAt+min(max(interval, t.getProbeSpacing()), uplinkProbeInterval))
@@ -142,7 +146,7 @@ func (t *Table) getSearchTime() time.Duration {
 
 // getCheckTime returns when the relay routes are next checked between two searches, or clock.Never.
 func (t *Table) getCheckTime() time.Duration {
-	if t.config.Role != wire.Role_FIELD || t.best == nil || !t.best.IsSilent() || t.searchedAt <= t.heardAt {
+	if !t.config.Role.IsMobile() || t.best == nil || !t.best.IsSilent() || t.searchedAt <= t.heardAt {
 		return clock.Never
 	}
 	interval := max((t.searchedAt-t.heardAt)/outageBackoffDivisor, relayCheckInterval, t.getProbeSpacing())
@@ -168,15 +172,21 @@ func (t *Table) StartProbes(now time.Duration) {
 // TakeProbe reports whether a probe of route is due, and whether the transport should verify the route first.
 func (t *Table) TakeProbe(now time.Duration, route *Route) (isDue, needsCheck bool) {
 	searchedAt := t.searchedAt
-	if route != t.routes[0] && t.config.Role != wire.Role_FIELD {
+	if route != t.routes[0] && !t.config.Role.IsMobile() {
 		// A long outage most likely ends on the route that was in use, so the others skip every second search.
 		searchedAt -= min(max(searchedAt-t.heardAt, 0)*3/2/outageBackoffDivisor, uplinkProbeInterval/2)
 	}
-	if (route.probedAt >= searchedAt || now < t.getHeldProbeTime(route)) && now < t.getProbeTime(route) {
-		return false, now == t.checkedAt && route.path.Kind == wire.PathKind_RELAY
+	isSearched := route.probedAt < searchedAt && now >= max(t.getHeldProbeTime(route), route.getBudgetTime())
+	if isDue = isSearched || now >= t.getProbeTime(route); isDue {
+		route.probedAt = max(now, 1)
+		needsCheck = (t.IsSearching(now) || route.lateness >= 2*overdueTimeout) && !t.isSlowLinkAnswering(now, route)
+	} else {
+		needsCheck = now == t.checkedAt && route.path.Kind == wire.PathKind_RELAY && route.uplink.budget.emptyAt <= now
 	}
-	route.probedAt = max(now, 1)
-	return true, (t.IsSearching(now) || route.lateness >= 2*overdueTimeout) && !t.isSlowLinkAnswering(now, route)
+	if needsCheck {
+		route.uplink.budget.spendSize(now, checkSize)
+	}
+	return isDue, needsCheck
 }
 
 // GetDeadline returns when a probe, a report or a new ranking is next due.

@@ -74,6 +74,9 @@ func (t *Table) Rank(now time.Duration) {
 	t.requireProofs(now)
 	t.selectLeaders(now)
 	t.selectFileLeaders(now)
+	for _, uplink := range t.uplinks {
+		t.updateBudget(now, uplink)
+	}
 	for _, route := range t.routes {
 		if t.shouldReinject(route) {
 			route.history.markPayloadsLost(Urgent)
@@ -104,7 +107,7 @@ func (t *Table) selectLeaders(now time.Duration) {
 		previous := uplink.leader
 		uplink.leader = t.findBest(previous, func(route *Route) bool { return route.uplink == uplink })
 		if uplink.leader != nil {
-			if previous != nil && previous != uplink.leader && uplink.leader.isIdle && !previous.IsSilent() {
+			if previous != nil && previous != uplink.leader && (uplink.leader.isIdle && !previous.IsSilent() || previous.hasSlowLink()) {
 				uplink.leader.Estimator.ShareUplink(previous.Estimator)
 			}
 			if previous != nil && previous != uplink.leader {
@@ -116,6 +119,7 @@ func (t *Table) selectLeaders(now time.Duration) {
 			t.leaders = append(t.leaders, uplink.leader)
 		}
 	}
+	t.startFailover(now, previousBest)
 }
 
 func (t *Table) isUsable(route *Route) bool { return route.path.InUse || !t.config.DisableStandbys }
@@ -166,10 +170,13 @@ func (t *Table) predictArrival(route *Route) time.Duration {
 	if route.mtu.isBlocked {
 		lossRatio = maxLossRatio
 	}
-	// A repair needs a later packet, its report and the resent packet to arrive.
-	success := (1 - lossRatio) * (1 - lossRatio) * (1 - lossRatio)
-	repairTime := float64(roundTrip+maxReportDelay) * referencePacketCount * lossRatio / success
+	repairTime := float64(roundTrip+maxReportDelay) * referencePacketCount * lossRatio / getRepairProbability(lossRatio)
 	return roundTrip/2 + 2*max(roundTrip-lateRoundTrip, 0) + waitTime + time.Duration(repairTime)
+}
+
+// getRepairProbability returns the probability that a later packet, its report and the resent packet all arrive.
+func getRepairProbability(lossRatio float64) float64 {
+	return (1 - lossRatio) * (1 - lossRatio) * (1 - lossRatio)
 }
 
 // getRankedLossRatio returns the loss ratio, unless the newest run of arrivals is too long for that ratio.
@@ -226,10 +233,10 @@ func (r *Route) getCostTime() time.Duration {
 	if r.path.Retired {
 		cost += 2 * relayCost
 	}
-	if r.path.Kind == wire.PathKind_RELAY && !r.path.InUse {
+	if r.path.Kind == wire.PathKind_RELAY && (!r.path.InUse || r.path.IsDetour) {
 		cost += 2 * switchCost
 	}
-	if r.IsStream() || r.info.HasRemoteStream {
+	if r.usesStream() {
 		cost += 2 * switchCost
 	}
 	if !r.IsStream() && r.uplink.trial.prefersStreamTo(r) {

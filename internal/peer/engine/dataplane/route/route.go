@@ -80,6 +80,8 @@ type Route struct {
 	activeSince time.Duration
 	// resumedAt is when a packet of the other peer ended the newest outage.
 	resumedAt time.Duration
+	// failoverUntil is when a long route that has replaced a failed uplink can first report on its payload.
+	failoverUntil time.Duration
 	// Packets that left before measuredSince may have waited for blind keyframes, and show nothing about the capacity.
 	measuredSince time.Duration
 	// The route carries audio or video until mediaUntil, and likewise messages, speech and files.
@@ -91,6 +93,7 @@ type Route struct {
 	isIdle, isStalled        bool
 	minRoundTrip             time.Duration
 	sentBytes, receivedBytes uint64
+	delivery                 deliveryRecord
 
 	// Table.Rank sets these fields. lateness is the time since a report became due, delay the
 	// predicted wait of a packet, and score the predicted arrival time of a frame plus the route's cost.
@@ -167,6 +170,9 @@ func (r *Route) BuildHeader(now time.Duration, mode packet.Mode) packet.Header {
 func (r *Route) AddSentPacket(now time.Duration, mode packet.Mode, size int, payload Payload) {
 	size += r.info.Overhead
 	r.sentBytes += uint64(size)
+	if payload.Kind == packet.KindPadding || payload.Kind == 0 && r.isSpare() {
+		r.uplink.budget.spendSize(now, size)
+	}
 	if mode == packet.Unreported {
 		if !r.isIdle {
 			r.history.addUnreported(size)
@@ -187,7 +193,7 @@ func (r *Route) AddSentPacket(now time.Duration, mode packet.Mode, size int, pay
 		r.messagesUntil = now + idleTimeout
 	case packet.KindAudio, packet.KindSpeech:
 		r.mediaUntil, r.speechUntil = now+idleTimeout, now+idleTimeout
-	case packet.KindFragment:
+	case packet.KindFragment, packet.KindStreamFragment:
 		r.mediaUntil, r.bulkUntil = now+idleTimeout, now+idleTimeout
 	case packet.KindSegment:
 		r.filesUntil, r.bulkUntil = now+idleTimeout, now+idleTimeout
@@ -198,7 +204,7 @@ func (r *Route) AddSentPacket(now time.Duration, mode packet.Mode, size int, pay
 
 // TakeMTUProbes returns the sizes of the padded datagrams that are due.
 func (r *Route) TakeMTUProbes(now time.Duration) []int {
-	if r.isIdle && !r.mtu.isBlocked || r.IsOverdue() {
+	if r.isIdle && !r.mtu.isBlocked || r.IsOverdue() || now < r.uplink.budget.getFreeTime() {
 		return nil
 	}
 	return r.mtu.takeProbes(now)
@@ -244,8 +250,11 @@ func (r *Route) handleReport(now time.Duration, report *packet.Report, via *Rout
 	}
 	summary.IsRoundTrip, summary.PrecedesPayload = isRoundTrip, r.history.arrivedSentAt < max(r.activeSince, r.measuredSince)
 	summary.Demand = demand
+	r.uplink.arrivals.addSamples(now, summary.Samples)
 	r.Estimator.HandleReport(now, summary)
+	r.delivery.addReport(summary, r.history.arrivedEnd)
 	r.observeFade(now)
+	r.uplink.trial.overtaking.addSamples(summary.Samples, r.IsStream())
 	r.meanLoss.addRatio(now, r.GetLossRatio())
 	// The delay of a report is unknown until an arrival time has related the two clocks.
 	if r.getReportDelay(now, report) >= outageTimeout && r.arrivedAt != 0 {

@@ -49,12 +49,16 @@ type Table struct {
 	best                 *Route
 	leaders, fileLeaders []*Route
 	// These times are the newest of all routes.
-	heardAt, answeredAt, outageAt, searchedAt, checkedAt time.Duration
+	heardAt, answeredAt, reachedAt, outageAt, searchedAt, checkedAt time.Duration
 	// failedAt is the due time of the newest report that was overdue on the best route.
 	failedAt                     time.Duration
 	stream                       streamMonitor
 	sleep                        sleepMonitor
+	audit                        relayAudit
 	canSendBlind, isSendingBlind bool
+	essentialRate                float64
+	// hasMediaElsewhere is set by SetMediaElsewhere.
+	hasMediaElsewhere bool
 }
 
 // NewTable returns a Table without paths.
@@ -166,8 +170,10 @@ func (t *Table) MarkPayloadsLost(scope Scope) {
 	}
 }
 
-// GetTimes returns when any packet last arrived, and when a report last showed progress.
-func (t *Table) GetTimes() (heardAt, answeredAt time.Duration) { return t.heardAt, t.answeredAt }
+// GetTimes returns when any packet last arrived, when a report last showed progress, and when the newest reported packet left.
+func (t *Table) GetTimes() (heardAt, answeredAt, reachedAt time.Duration) {
+	return t.heardAt, t.answeredAt, t.reachedAt
+}
 
 // GetAnsweredAt returns when a report last showed progress on a route of path, or 0.
 func (t *Table) GetAnsweredAt(path wire.PathID) (answeredAt time.Duration) {
@@ -223,7 +229,7 @@ func (t *Table) HandleReport(now time.Duration, via *Route, report *packet.Repor
 	}
 	t.applyGrant(route)
 	route.handleReport(now, report, via, t.getDemand(now, route), &t.sleep)
-	t.answeredAt = max(t.answeredAt, route.answeredAt)
+	t.answeredAt, t.reachedAt = max(t.answeredAt, route.answeredAt), max(t.reachedAt, route.history.arrivedSentAt)
 	return nil
 }
 
@@ -236,6 +242,7 @@ func (t *Table) HandlePacket(now time.Duration, route *Route, header packet.Head
 	}
 	route.heardAt, t.heardAt = now, now
 	route.remoteCost, route.remoteUplinkIndex = min(header.Cost, wire.CostMetered), header.UplinkIndex
+	route.uplink.budget.incoming.addPacket(now, size+route.info.Overhead)
 	route.receivedBytes += uint64(size + route.info.Overhead)
 }
 

@@ -37,10 +37,9 @@ type streamTrial struct {
 	// The newest trial lasts for duration, until endsAt. It has failed if the stream was throttled too.
 	duration, endsAt time.Duration
 	hasFailed        bool
-	// isAtExpert is true if a slow link is probably the other peer's, which these streams would cross too.
-	isAtExpert bool
 	// mayBeSlowLink is true if the link's rate explained that of UDP when the newest trial started.
 	mayBeSlowLink bool
+	overtaking    overtakingDetector
 	isRequestDue  bool
 	// hasStream is true while a stream answers, and prefersStream if a trial is in progress too.
 	hasStream, prefersStream bool
@@ -90,7 +89,7 @@ func (r *Route) isThrottled() bool {
 	needsRate := r.bulkUntil > r.sentAt
 	// A shaper of UDP looks like a slow link. Only a short route can afford a trial to tell them apart, and needs only one.
 	roundTrip, _ := r.GetDelays()
-	isExplained := r.isLimitedByLink() && (roundTrip > narrowDelay || r.uplink.trial.hasFailed || r.uplink.trial.isAtExpert)
+	isExplained := r.isLimitedByLink() && (roundTrip > narrowDelay || r.uplink.trial.hasFailed)
 	isRateLow := r.Estimator.GetRate()*(1-lossRatio) < throttledRate && !isExplained
 	return !r.isIdle && (lossRatio > maxInheritedLoss || isGranted && needsRate && isRateLow)
 }
@@ -100,6 +99,11 @@ func (r *Route) isThrottled() bool {
 func (r *Route) isLimitedByLink() bool {
 	linkRate := r.Estimator.GetLinkRate()
 	return !r.IsStream() && linkRate >= narrowRate && linkRate < linkRateErrorGain*r.Estimator.GetRate()
+}
+
+// hasSlowLink reports whether even bursts pass more slowly than throttledRate, and packets of every size do pass.
+func (r *Route) hasSlowLink() bool {
+	return r.Estimator.GetLinkRate() < throttledRate && !r.mtu.isBlocked
 }
 
 // isSlowLongLink reports whether the start rate overflows the link for a long round trip. That loss lowers
@@ -115,7 +119,7 @@ func (r *Route) isSlowLongLink() bool {
 func (r *Route) isPoliced() bool {
 	trial := &r.uplink.trial
 	return trial.deliveredTime < throttlingTimeout && trial.duration == 0 && !r.IsStream() &&
-		r.uplink.loss.GetRatio(0) > maxInheritedLoss && !r.isLimitedByLink() && !r.isSlowLongLink() &&
+		r.uplink.loss.GetRatio(0) > maxInheritedLoss && !r.isLimitedByLink() && !r.hasSlowLink() && !r.isSlowLongLink() &&
 		r.Estimator.GetStandingQueue() < overdueTimeout && r.Estimator.GetRoundTrip() <= lateRoundTrip
 }
 
@@ -143,20 +147,25 @@ func (s *streamTrial) addElapsedTime(now time.Duration, leader *Route) {
 	s.updatedAt = now
 }
 
+// handleThrottling starts a trial, or ends it as failed if leader is a stream already.
+func (s *streamTrial) handleThrottling(now time.Duration, leader *Route) {
+	s.throttledTime = 0
+	if leader.IsStream() {
+		s.hasFailed = true
+	} else if now >= s.endsAt {
+		s.duration = min(max(2*s.duration, minTrialDuration), maxTrialDuration)
+		s.endsAt, s.hasFailed = now+s.duration, false
+		s.mayBeSlowLink, s.overtaking = leader.isLimitedByLink() || leader.hasSlowLink(), overtakingDetector{}
+	}
+	s.isRequestDue = !s.hasFailed || leader.mtu.isBlocked
+}
+
 // updateTrial precedes the ranking of the routes of uplink.
 func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 	trial, leader := &uplink.trial, uplink.leader
 	trial.addElapsedTime(now, leader)
 	if trial.throttledTime >= throttlingTimeout {
-		trial.throttledTime = 0
-		if leader.IsStream() {
-			trial.hasFailed = true
-		} else if now >= trial.endsAt {
-			trial.duration = min(max(2*trial.duration, minTrialDuration), maxTrialDuration)
-			trial.endsAt, trial.hasFailed = now+trial.duration, false
-			trial.mayBeSlowLink = leader.isLimitedByLink()
-		}
-		trial.isRequestDue = !trial.hasFailed || leader.mtu.isBlocked
+		trial.handleThrottling(now, leader)
 	}
 	if trial.prefersStream && leader != nil && t.best != nil && t.best.GetCost() > leader.GetCost() {
 		// The stream has lost the ranking, so throttlingCost would only keep the payload on a costlier uplink.
@@ -177,7 +186,7 @@ func (t *Table) updateTrial(now time.Duration, uplink *uplink) {
 	trial.hasStream = slices.ContainsFunc(t.routes, func(route *Route) bool {
 		return route.uplink == uplink && route.IsStream() && route.IsConfirmed() && t.isUsable(route)
 	})
-	trial.prefersStream = trial.hasStream && now < trial.endsAt && !trial.hasFailed
+	trial.prefersStream = trial.hasStream && now < trial.endsAt && !trial.hasFailed && !trial.needsOvertaking()
 }
 
 // passesOnlyChecks reports whether the transport's checks have opened a route of uplink,

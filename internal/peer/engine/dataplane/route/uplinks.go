@@ -20,9 +20,13 @@ type uplink struct {
 	// cost is the stated one, and rankedCost the one by which both peers select routes.
 	cost, rankedCost wire.UplinkCost
 	loss             bandwidth.LossCounter
+	arrivals         peakRateMeter
+	// wasIntermittent is true once a route has delivered irregularly. The small packets of a deep fade no longer show that.
+	wasIntermittent bool
 	// leader is the best ranked route, or nil.
 	leader *Route
 	trial  streamTrial
+	budget controlBudget
 }
 
 // SetUplinkCost overrides the cost that the transport reports for an uplink.
@@ -67,7 +71,7 @@ func (t *Table) findUplink(name string) *uplink {
 func (t *Table) acquireUplink(name string, cost wire.UplinkCost) *uplink {
 	acquired := t.findUplink(name)
 	if acquired == nil {
-		acquired = &uplink{name: name, trial: streamTrial{isAtExpert: t.config.Role == wire.Role_EXPERT}}
+		acquired = &uplink{name: name}
 		t.uplinks = append(t.uplinks, acquired)
 	}
 	hasSameIndex := func(other *uplink) bool { return other.routeCount > 0 && other.index == acquired.index }

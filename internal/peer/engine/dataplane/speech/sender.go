@@ -21,6 +21,7 @@ type heldPacket struct {
 	symbol  []byte
 	addedAt time.Duration
 	state   packetState
+	speaker uint8
 }
 
 // Sender holds the packets that the other peer may still need. The zero value is usable.
@@ -41,11 +42,32 @@ func (s *Sender) AddPacket(now time.Duration, audio wire.AudioPacket) {
 		s.packets.DropOldest()
 	}
 	symbol := AppendSymbol(make([]byte, 0, binary.MaxVarintLen64+len(audio.Payload)), audio)
-	s.packets.PushEntry(heldPacket{symbol: symbol, addedAt: now})
+	s.packets.PushEntry(heldPacket{symbol: symbol, addedAt: now, speaker: audio.Speaker})
 }
 
 // DiscardAll forgets every packet, so that none is sent, resent or covered by parity.
 func (s *Sender) DiscardAll() { s.packets.DropBefore(s.packets.GetEnd()) }
+
+// DiscardSpeaker is DiscardAll if a packet of speaker may be sent again, but queues the waiting packets of the other
+// speakers under new numbers. Removing single packets would break the parity that the listener already has.
+func (s *Sender) DiscardSpeaker(speaker uint8) {
+	var kept []heldPacket
+	isHeld := false
+	for number := s.packets.GetStart(); number < s.packets.GetEnd(); number++ {
+		if held := s.packets.FindEntry(number); held.speaker == speaker {
+			isHeld = isHeld || held.state != delivered
+		} else if held.state == queued {
+			kept = append(kept, *held)
+		}
+	}
+	if !isHeld {
+		return
+	}
+	s.DiscardAll()
+	for _, held := range kept {
+		s.packets.PushEntry(held)
+	}
+}
 
 // Restart returns an empty Sender for a new listener. It continues the numbers, which records in flight still name.
 func (s *Sender) Restart() (restarted Sender) {

@@ -24,6 +24,8 @@ const (
 	maxSkippedIndex = 1 << 41
 	// seedCount keeps a seed within two bytes.
 	seedCount = 1 << 14
+	// legSequenceFlag, beside the codec, tells that the leg sequence ends the frame's header.
+	legSequenceFlag = 1 << 7
 )
 
 // symbolHeader locates a fragment in its frame.
@@ -55,8 +57,14 @@ func appendFrame(buffer []byte, frame wire.Frame) []byte {
 	if frame.Repeated {
 		flaggedCodec |= 1
 	}
+	if frame.LegSequence != 0 {
+		flaggedCodec |= legSequenceFlag
+	}
 	buffer = packet.AppendNumbers(buffer, uint64(frame.Number), uint64(max(frame.CapturedAt.Microseconds(), 0)),
 		flaggedCodec, uint64(frame.ElidedSize))
+	if frame.LegSequence != 0 {
+		buffer = packet.AppendNumbers(buffer, uint64(frame.LegSequence))
+	}
 	return append(buffer, frame.Payload...)
 }
 
@@ -65,8 +73,11 @@ func parseFrame(encoded []byte) (frame wire.Frame, err error) {
 	frame.Number = uint32(reader.ReadBounded(math.MaxUint32))
 	frame.CapturedAt = reader.ReadMicroseconds()
 	flaggedCodec := reader.ReadBounded(math.MaxUint8)
-	frame.Codec, frame.Repeated = wire.Codec(flaggedCodec>>1), flaggedCodec&1 != 0
+	frame.Codec, frame.Repeated = wire.Codec(flaggedCodec&^legSequenceFlag>>1), flaggedCodec&1 != 0
 	frame.ElidedSize = int(reader.ReadBounded(wire.MaxFrameSize))
+	if flaggedCodec&legSequenceFlag != 0 {
+		frame.LegSequence = uint8(reader.ReadBounded(math.MaxUint8))
+	}
 	frame.Payload = reader.Rest
 	return frame, reader.GetError("frame header")
 }

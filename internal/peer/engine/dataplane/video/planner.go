@@ -178,7 +178,7 @@ func (p *Planner) HandleStatus(now time.Duration, nextIndex uint64, needsKeyfram
 	}
 	isBlocked := now-p.neededSince >= keyframeInterval
 	if !isAhead {
-		p.sender.DiscardBefore(nextIndex)
+		p.sender.ConfirmBefore(nextIndex)
 	} else if isBlocked && nextIndex < maxSkippedIndex {
 		p.Restart()
 		p.sender.fragments.DropBefore(nextIndex)

@@ -18,8 +18,10 @@ type Receiver struct {
 	nextIndex, frameStart uint64
 	// chainIntact is true if the frame at frameStart may be a delta frame.
 	chainIntact bool
-	decoder     parity.Decoder
-	frames      []wire.Frame
+	// isKeyframeRequested lasts until a keyframe is released.
+	isKeyframeRequested bool
+	decoder             parity.Decoder
+	frames              []wire.Frame
 }
 
 // HandleFragment takes a fragment record, which it retains.
@@ -52,9 +54,12 @@ func (r *Receiver) TakeFrames() []wire.Frame {
 // RequireKeyframe withholds all frames until the next keyframe.
 func (r *Receiver) RequireKeyframe() { r.chainIntact = false }
 
-// GetStatus returns the lowest fragment that is still needed, and whether delta frames are being discarded.
+// RequestKeyframe asks for a keyframe, and withholds nothing.
+func (r *Receiver) RequestKeyframe() { r.isKeyframeRequested = true }
+
+// GetStatus returns the lowest fragment that is still needed, and whether the sender must plan a keyframe.
 func (r *Receiver) GetStatus() (nextIndex uint64, needsKeyframe bool) {
-	return r.nextIndex, !r.chainIntact && r.symbols.GetEnd() > 0
+	return r.nextIndex, (!r.chainIntact || r.isKeyframeRequested) && r.symbols.GetEnd() > 0
 }
 
 func (r *Receiver) findSymbol(index uint64) []byte {
@@ -149,7 +154,7 @@ func (r *Receiver) releaseFrame(keyframe bool, expectedSize int) error {
 	}
 	frame, err := parseFrame(encoded)
 	if r.chainIntact = err == nil; r.chainIntact {
-		frame.Keyframe = keyframe
+		frame.Keyframe, r.isKeyframeRequested = keyframe, r.isKeyframeRequested && !keyframe
 		r.frames = append(r.frames, frame)
 	}
 	return err

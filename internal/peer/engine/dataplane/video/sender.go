@@ -1,6 +1,7 @@
 package video
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
@@ -49,10 +50,13 @@ type Sender struct {
 	isAtResentEnd bool
 	paritySeed    uint64
 	encoded       []byte
+	// departedAt and undeliveredSince are the results of GetProgress.
+	departedAt, undeliveredSince time.Duration
 }
 
 // AddFrame queues frame in fragments of equal size, whose records have at most maxRecordSize bytes.
 func (s *Sender) AddFrame(now time.Duration, frame wire.Frame, maxRecordSize int) {
+	s.undeliveredSince = cmp.Or(s.undeliveredSince, now)
 	s.encoded = appendFrame(s.encoded[:0], frame)
 	data, elidedSize := s.encoded, frame.ElidedSize
 	count := (len(data)+elidedSize-1)/(maxRecordSize-maxRecordOverhead) + 1
@@ -100,7 +104,9 @@ func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended 
 	} else {
 		s.parityCredit += protection.Delta
 	}
-	s.sentEnd = max(s.sentEnd, index+1)
+	if s.sentEnd = max(s.sentEnd, index+1); next.isLast {
+		s.departedAt = max(s.departedAt, next.createdAt)
+	}
 	return append(packet.AppendNumbers(buffer, index), next.symbol...), int(next.elidedSize), index
 }
 
@@ -122,7 +128,7 @@ func (s *Sender) AppendParity(buffer []byte) (extended []byte, elidedSize int) {
 func (s *Sender) MarkDelivered(index uint64) {
 	if delivered := s.fragments.FindEntry(index); delivered != nil {
 		s.setState(delivered, fragmentDelivered)
-		s.DiscardBefore(0)
+		s.ConfirmBefore(0)
 	}
 }
 
@@ -132,6 +138,23 @@ func (s *Sender) MarkLost(index uint64) {
 		s.setState(lost, fragmentQueued)
 		s.nextIndex = min(s.nextIndex, index)
 	}
+}
+
+// ConfirmBefore is DiscardBefore for fragments that the receiver holds or no longer needs.
+func (s *Sender) ConfirmBefore(index uint64) {
+	start := s.GetStart()
+	if s.DiscardBefore(index); s.GetStart() == start {
+		return
+	}
+	if s.undeliveredSince = 0; s.GetStart() < s.GetEnd() {
+		s.undeliveredSince = s.fragments.FindOldest().createdAt
+	}
+}
+
+// GetProgress returns two times of AddFrame: that of the newest frame which has left in full, and that of the
+// oldest frame, discarded or not, behind the newest confirmed fragment. Each is 0 if there is no such frame.
+func (s *Sender) GetProgress() (departedAt, undeliveredSince time.Duration) {
+	return s.departedAt, s.undeliveredSince
 }
 
 // DiscardBefore forgets the fragments below index, and the delivered ones that follow them.

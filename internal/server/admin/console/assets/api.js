@@ -32,7 +32,7 @@ export async function sendRequest(method, path) {
   // A proxy answers for a dead node with a page that is not JSON.
   const body = await response?.json().catch(() => undefined);
   if (!body) throw new Error(noAnswerMessage);
-  if (!response.ok) throw new Error(errorMessages[body.code] ?? body.message);
+  if (!response.ok) throw new Error(errorMessages[body.code] ?? body.message, { cause: body.code });
   return body;
 }
 

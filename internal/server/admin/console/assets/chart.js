@@ -54,8 +54,8 @@ function createAxes(startTime, endTime, maxValue) {
 }
 
 /** Draws a stacked bar for each minute of `times`. Each of `series` has a `label`, and `values` for those times. */
-export function createBarChart(times, series) {
-  if (series.length === 0) return createNote("None");
+export function createBarChart(times, series, emptyText) {
+  if (series.length === 0) return createNote(emptyText);
   const levels = stackValues(series.map(({ values }) => values));
   const { getX, getY, axes } = createAxes(times[0], times.at(-1) + minuteMs, Math.max(...levels.at(-1)));
   const getColor = (index) => `series-${index % seriesColorCount}`;

@@ -44,8 +44,8 @@ export function createBar(value, maximum, label) {
 }
 
 /** `columns` maps each heading to a function that returns a row's cell. */
-export function createTable(rows, columns) {
-  if (rows.length === 0) return createNote("None");
+export function createTable(rows, columns, emptyText = "None") {
+  if (rows.length === 0) return createNote(emptyText);
   const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
   return createElement("table", {},
     createElement("thead", {}, createRow("th", Object.keys(columns))),

@@ -9,6 +9,7 @@ const describeRows = (severity, rows, describe) => rows.length > 0 && { severity
 
 function listNodeProblems({ nodes, shards }) {
   const unavailableCount = shards.filter((shard) => shard.session_count === undefined).length;
+  const unreachable = nodes.filter((node) => !node.reachable);
   const unready = nodes.filter((node) => node.reachable && !node.ready && !node.draining && unavailableCount === 0);
   return [
     unavailableCount > 0 && {
@@ -18,11 +19,14 @@ function listNodeProblems({ nodes, shards }) {
     },
     describeRows("critical", nodes.filter((node) => node.duplicated),
       (ids) => `Two running signaling nodes have the ID ${ids}. Stop one; this node's log has their addresses.`),
-    describeRows("warning", nodes.filter((node) => !node.reachable),
-      (ids) => `Unreachable signaling nodes: ${ids}. Start or replace them.`),
+    describeRows("warning", unreachable, (ids) => (unreachable.length === 1
+      ? `Signaling node ${ids} does not answer. Start or replace it.`
+      : `The signaling nodes ${ids} do not answer. Start or replace them.`)),
     ...unready.map((node) => ({
       severity: "warning", text: `Signaling node ${node.id} is not ready: ${node.not_ready_cause ?? "see its log"}.`,
     })),
+    describeRows("warning", nodes.filter((node) => node.degraded),
+      (ids) => `Peers find the signaling nodes ${ids} lossy or slow, and move to others. Check their network and CPU.`),
     describeRows("warning", nodes.filter((node) => node.outdated),
       (ids) => `Signaling nodes on an earlier release: ${ids}. New registry features start once they are upgraded.`),
     describeRows("warning", nodes.filter((node) => node.draining), (ids) => `Draining signaling nodes: ${ids}.`),
@@ -41,8 +45,29 @@ function listRelayProblems({ relays }) {
       text: `A second relay at ${relay.duplicate_address} has the ID ${relay.id}. Give it an ID of its own.`,
     })),
     describeRows("warning", listInState("down"), (ids) => `Relays that are down: ${ids}.`),
-    describeRows("warning", listInState("suspect"), (ids) => `Sessions fail unusually often on the relays ${ids}.`),
+    describeRows(
+      "warning",
+      relays.filter((relay) => relay.degraded),
+      (ids) => `Peers find the relays ${ids} lossy or slow, so calls avoid them. Check their network and CPU.`,
+    ),
+    describeRows(
+      "warning",
+      listInState("suspect").filter((relay) => !relay.degraded),
+      (ids) => `Sessions fail unusually often on the relays ${ids}.`,
+    ),
     describeRows("warning", listInState("draining"), (ids) => `Draining relays: ${ids}.`),
+  ];
+}
+
+function listSFUProblems({ sfus = [] }) {
+  const listInState = (state) => sfus.filter((sfu) => sfu.state === state);
+  return [
+    sfus.length > 0 && listInState("up").length === 0 && {
+      severity: "critical",
+      text: "No SFU is usable, so group calls cannot start or move. Start an SFU, or cancel a drain.",
+    },
+    describeRows("warning", listInState("down"), (ids) => `SFUs that are down: ${ids}.`),
+    describeRows("warning", listInState("draining"), (ids) => `Draining SFUs: ${ids}.`),
   ];
 }
 
@@ -60,7 +85,7 @@ function listRegionProblems({ nodes, relays, region_problems: problems = [] }) {
 }
 
 export function createHealthSection(cluster) {
-  const problems = [listRegionProblems, listNodeProblems, listRelayProblems].flatMap((list) => list(cluster))
+  const problems = [listRegionProblems, listNodeProblems, listRelayProblems, listSFUProblems].flatMap((list) => list(cluster))
     .filter(Boolean)
     .toSorted((a, b) => (b.severity === "critical") - (a.severity === "critical"));
   if (problems.length === 0) {

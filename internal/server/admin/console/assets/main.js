@@ -6,12 +6,14 @@ import { updateChildren } from "./dom.js";
 import { formatDuration } from "./format.js";
 import { renderFreezes } from "./freezes.js";
 import { renderOverview } from "./overview.js";
+import { restoreScrollPosition, suspendScrollTracking } from "./scroll.js";
 import { renderSession } from "./session.js";
 import { renderSessionList } from "./session-list.js";
 
-const refreshIntervalMs = 1000;
-// A view older than this is greyed out, so that an old "healthy" does not look current.
-const staleTimeoutMs = 3000;
+// A view older than staleTimeoutMs is greyed out, so that an old "healthy" does not look current.
+const defaultTiming = { refreshIntervalMs: 1000, staleTimeoutMs: 3000 };
+// Each refresh of the freezes reads the period's records, and waits up to 4 s for a shard.
+const freezeTiming = { refreshIntervalMs: 5000, staleTimeoutMs: 12_000 };
 
 const main = document.querySelector("main");
 const errorBanner = document.querySelector("#error");
@@ -41,10 +43,12 @@ function readRoute() {
   return route;
 }
 
+const getTiming = () => (new URLSearchParams(location.hash.slice(1)).get("view") === "freezes" ? freezeTiming : defaultTiming);
+
 /** Shows the newest error, and the age of a view that is no longer current. */
 function updateBanner() {
   const ageMs = Date.now() - viewReceivedAt;
-  const isStale = main.hasChildNodes() && (Boolean(refreshError) || ageMs > staleTimeoutMs);
+  const isStale = main.hasChildNodes() && (Boolean(refreshError) || ageMs > getTiming().staleTimeoutMs);
   const cause = refreshError?.message ?? (isStale ? noAnswerMessage : "");
   const age = formatDuration(1000 * Math.round(ageMs / 1000));
   errorBanner.textContent = isStale ? `The data below is ${age} old. ${cause}` : cause;
@@ -62,10 +66,11 @@ async function refreshView() {
   signOutButton.hidden = !signInForm.hidden;
   if (children) {
     updateChildren(main, children);
+    restoreScrollPosition();
     viewReceivedAt = Date.now();
   }
   if (!signInForm.hidden) main.replaceChildren();
-  else if (!document.hidden) refreshTimer = setTimeout(refreshView, refreshIntervalMs);
+  else if (!document.hidden) refreshTimer = setTimeout(refreshView, getTiming().refreshIntervalMs);
   updateBanner();
 }
 
@@ -92,9 +97,10 @@ main.addEventListener("click", ({ target }) => {
   if (target.dataset.method) confirmAction(target, refreshView);
 });
 addEventListener("hashchange", () => {
+  suspendScrollTracking();
   main.replaceChildren();
   refreshView();
 });
 document.addEventListener("visibilitychange", refreshView);
-setInterval(updateBanner, refreshIntervalMs / 4);
+setInterval(updateBanner, defaultTiming.refreshIntervalMs / 4);
 refreshView();

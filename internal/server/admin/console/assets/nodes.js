@@ -1,4 +1,4 @@
-// The tables of signaling nodes, relays and shards.
+// The tables of signaling nodes, relays, SFUs and shards.
 
 import { createActionButton } from "./action.js";
 import { createBadge, createBar, createTable } from "./dom.js";
@@ -20,6 +20,7 @@ function getNodeState(node) {
   if (!node.reachable) return "unreachable";
   if (node.leaving) return "leaving";
   if (node.draining) return "draining";
+  if (node.degraded) return "degraded";
   return node.ready ? "up" : "not_ready";
 }
 
@@ -56,7 +57,7 @@ export function createRelayTable(relays) {
   const unlessDown = (getCell) => (relay) => (relay.state === "down" ? "unknown" : getCell(relay));
   return createTable(relays, {
     Relay: (relay) => relay.id,
-    State: (relay) => createBadge(relay.duplicate_address ? "duplicated" : relay.state),
+    State: (relay) => createBadge(relay.duplicate_address ? "duplicated" : relay.degraded ? "degraded" : relay.state),
     ...createRegionColumn(relays),
     Zone: (relay) => relay.zone,
     Active: unlessDown((relay) => formatNumber(relay.active_path_count)),
@@ -67,6 +68,17 @@ export function createRelayTable(relays) {
     Action: (relay) =>
       relay.state !== "down" &&
       createDrainButton("relays", relay.id, relay.id, relay.state === "draining", describeRelayDrain(relay, relays)),
+  });
+}
+
+export function createSFUTable(sfus) {
+  return createTable(sfus, {
+    SFU: (sfu) => sfu.id,
+    State: (sfu) => createBadge(sfu.state),
+    ...createRegionColumn(sfus),
+    Calls: (sfu) => (sfu.state === "down" ? "unknown" : formatNumber(sfu.call_count)),
+    Legs: (sfu) => (sfu.state === "down" ? "unknown" : createBar(sfu.leg_count, sfu.max_leg_count, formatNumber(sfu.leg_count))),
+    Action: (sfu) => sfu.state !== "down" && createDrainButton("sfus", sfu.id, sfu.id, sfu.state === "draining"),
   });
 }
 

@@ -3,7 +3,7 @@ import { createChart } from "./chart.js";
 import { createBadge, createColumns, createElement, createLink, createNote, createSection } from "./dom.js";
 import { formatNumber } from "./format.js";
 import { createHealthSection } from "./health.js";
-import { createNodeTable, createRelayTable, createShardTable } from "./nodes.js";
+import { createNodeTable, createRelayTable, createSFUTable, createShardTable } from "./nodes.js";
 import { statuses } from "./session-list.js";
 
 // The number of samples that a node keeps.
@@ -58,6 +58,7 @@ export async function renderOverview() {
     createCharts(samples),
     createSection("Signaling nodes", createNodeTable(cluster.nodes)),
     createSection("Relays", createRelayTable(cluster.relays)),
+    ...(cluster.sfus ? [createSection("SFUs", createSFUTable(cluster.sfus))] : []),
     createSection("Shards", createShardTable(cluster.shards)),
   ];
 }

@@ -25,14 +25,20 @@ export function createFilterLinks(title, filter, choices) {
   return createElement("nav", { "aria-label": title }, createElement("span", { class: "muted" }, title), links);
 }
 
-export function createSessionTable(sessions) {
+export const createSiteLink = (site) => site && createLink({ view: "sessions", search: site }, createElement("bdi", {}, site));
+
+export const sessionColumns = {
+  Session: (session) => createLink({ session: session.id }, session.id),
+  Status: (session) => createBadge(session.status),
+  Reason: (session) => formatEnum(session.reason),
+  Users: (session) =>
+    createElement("bdi", {}, [session.field_subject, session.expert_subject].filter(Boolean).join(", ")),
+  Site: (session) => createSiteLink(session.site),
+};
+
+function createSessionTable(sessions) {
   return createTable(sessions, {
-    Session: (session) => createLink({ session: session.id }, session.id),
-    Status: (session) => createBadge(session.status),
-    Reason: (session) => formatEnum(session.reason),
-    Users: (session) =>
-      createElement("bdi", {}, [session.field_subject, session.expert_subject].filter(Boolean).join(", ")),
-    Site: (session) => createElement("bdi", {}, session.site),
+    ...sessionColumns,
     Freezes: (session) => session.freeze_count,
     Longest: (session) => session.longest_freeze_ms > 0 && formatDuration(session.longest_freeze_ms),
     Total: (session) => session.frozen_ms > 0 && formatDuration(session.frozen_ms),

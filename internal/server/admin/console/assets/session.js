@@ -1,6 +1,6 @@
 import { createActionButton } from "./action.js";
 import { fetchResource } from "./api.js";
-import { createBadge, createBar, createColumns, createElement, createNote, createSection, createTable } from "./dom.js";
+import { createBadge, createBar, createColumns, createElement, createLink, createNote, createSection, createTable } from "./dom.js";
 import {
   formatDateTime, formatDuration, formatEnum, formatFreezeDuration, formatNumber, formatQuantity, formatStep,
   formatTime,
@@ -91,11 +91,13 @@ function createPeerTable(session) {
   return createTable(session.peers, {
     Role: (peer) => peer.role,
     User: (peer) => createElement("bdi", {}, session[`${peer.role}_subject`]),
-    Signaling: (peer) => createBadge(peer.reachable ? "reachable" : "unreachable"),
-    Node: (peer) => peer.node,
+    ...(session.status !== "ended" && {
+      Signaling: (peer) => createBadge(peer.reachable ? "reachable" : "unreachable"),
+      Node: (peer) => peer.node,
+      Report: (peer) =>
+        (peer.status ? [createBadge(peer.status), peer.reason && ` (${formatEnum(peer.reason)})`] : "unknown"),
+    }),
     ...(session.peers.some((peer) => peer.regions) && { Regions: describeRegions }),
-    Report: (peer) =>
-      (peer.status ? [createBadge(peer.status), peer.reason && ` (${formatEnum(peer.reason)})`] : "unknown"),
     Choices: (peer) => [peer.video_paused && "video paused", peer.muted && "muted"].filter(Boolean).join(", "),
   });
 }
@@ -121,7 +123,15 @@ function createTransferTable(transfers) {
 }
 
 export async function renderSession(id) {
-  const session = await fetchResource(`sessions/${encodeURIComponent(id)}`);
+  const session = await fetchResource(`sessions/${encodeURIComponent(id)}`).catch((error) => {
+    if (!["not_found", "invalid_argument"].includes(error.cause)) throw error;
+  });
+  if (!session) {
+    return [createSection("No such session",
+      createElement("p", {}, "No session has the ID ", createElement("bdi", {}, id),
+        ". An ended session is deleted after its retention, by default an hour."),
+      createLink({ view: "sessions", search: id }, "Search for that text"))];
+  }
   return [
     createElement("div", { class: "title" },
       createElement("h1", {}, session.id),

@@ -1,0 +1,35 @@
+# The load of storm.sh. Of 800 calls, 40% lose their link for 6 s and change address, while 20% restart for 3 s.
+# The script starves the nodes, and may reboot them from 30 s to 40 s.
+version: 1
+name: rejoin-storm
+seed: 40
+duration_s: 90
+cluster: {signaling: 5, relay: 3, admission_per_s: 400, relay_mbps: 2000}
+region: 1
+video: {fps: 8, min_kbps: 250, max_kbps: 500, keyframe_ratio: 4}
+links:
+  cellular: {up_kbps: 4000, down_kbps: 15000, rtt_ms: 70, jitter_ms: 20, loss: 0.005, nat_timeout_s: 40}
+  office: {up_kbps: 50000, down_kbps: 50000, rtt_ms: 15, nat_timeout_s: 120}
+groups:
+  calls:
+    sessions: 800
+    field_links: [cellular]
+    expert_link: office
+    relay_only: 0.25
+    files: {share: 0.25, size_bytes: 3000000}
+sets:
+  affected: {slice: [0, 0.6]}
+  restarted: {from: [affected], slice: [0, 0.33]}
+  moved: {from: [affected], slice: [0.33, 1]}
+events:
+  - {at_s: 31, kind: peer_crash, target: restarted, spread_s: 2, for_s: 3}
+  - {at_s: 31, kind: link_down, target: moved, spread_s: 2, for_s: 6}
+  - {at_s: 34, kind: link_readdress, target: moved}
+expect:
+  - {metric: healthy_ratio, window_s: [15, 30], stat: mean, min: 0.95, basis: goal}
+  - {metric: saved_kbps, window_s: [15, 30], stat: mean, min: 2000, basis: goal}
+  - {metric: stall_s, target: restarted, window_s: [30, 90], stat: p50, max: 13, basis: goal}
+  - {metric: stall_s, target: restarted, window_s: [30, 90], stat: p99, max: 13, basis: goal}
+  - {metric: stall_s, target: moved, window_s: [30, 90], stat: p99, max: 16, basis: goal}
+  - {metric: healthy_ratio, target: affected, window_s: [50, 55], stat: mean, min: 0.95, basis: goal}
+  - {metric: healthy_ratio, target: affected, window_s: [85, 90], stat: mean, min: 0.95, basis: goal}

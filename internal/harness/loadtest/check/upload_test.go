@@ -1,0 +1,52 @@
+package check_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
+	"github.com/galewright/galewright/internal/harness/loadtest/check"
+	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/harness/loadtest/history/historytest"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func TestUploadThatFailsOrLeavesTheStorageIsLostData(t *testing.T) {
+	for expectedMessage, editHistory := range map[string]func(*builder){
+		"[]": func(b *builder) { completeTransfer(b, "01") },
+		"the storage lacks it": func(b *builder) {
+			completeTransfer(b, "01")
+			b.Digests = b.Digests[:2]
+		},
+		"failed with 131072 bytes saved": func(b *builder) {
+			saveHalf(b)
+			b.AddProgress(14, field, history.Progress{State: failed, SavedBytes: 2 * wire.ChunkSize})
+		},
+	} {
+		b := historytest.NewBuilder()
+		editHistory(b)
+		b.ViewerLegs = []*history.Session{historytest.NewBuilder().Session}
+		legs, err := analysis.AnalyzeLegs(b.Run, b.Session)
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(check.FindViolations(legs[0])), expectedMessage)
+	}
+}
+
+func TestSFUBuffersNoChunkOfAnOlderEpochThanItsOwnNewest(t *testing.T) {
+	for _, isSameInstance := range []bool{true, false} {
+		b, newer := historytest.NewBuilder(), expert
+		if b.AddOffer(5, 4); !isSameInstance {
+			newer = b.StartInstance(10, wire.Role_EXPERT)
+		}
+		b.AddStoreOperation(12, newer, history.StoreOperation{Kind: history.ChunkWritten, Epoch: 2})
+		b.AddStoreOperation(13, expert, history.StoreOperation{Kind: history.ChunkWritten, Epoch: 1})
+		b.ViewerLegs = []*history.Session{historytest.NewBuilder().Session}
+		legs, err := analysis.AnalyzeLegs(b.Run, b.Session)
+		require.NoError(t, err)
+		violations := fmt.Sprint(check.FindViolations(legs[0]))
+		require.Equal(t, isSameInstance, strings.Contains(violations, `accepted "write" under epoch 1`), violations)
+	}
+}

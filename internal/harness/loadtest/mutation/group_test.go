@@ -1,0 +1,33 @@
+package mutation_test
+
+// groupMutations each break one promise to the participants of a group call.
+var groupMutations = []scriptedMutation{
+	{mutation{name: "an SFU dates a frame by its arrival", edits: []edit{{"internal/peer/engine/sfu_leg.go",
+		"return l.engine.tracks.GetRemoteCamera().AcceptFrame(now, header)", "l.engine.tracks.GetRemoteCamera().AcceptFrame(now, header); return now"}}},
+		"TestViewersAreNotHealthyOnAPictureThatIsLateOnlyAcrossBothLegs", "is healthy, with no fresh frame"},
+	{mutation{name: "the technician needs no viewer's evidence", edits: []edit{{"internal/peer/engine/sfu_leg.go",
+		"ViewedAt: input.ViewedAt, IsViewingSustained: input.IsViewingSustained}", "ViewedAt: now, IsViewingSustained: true}"}}},
+		"TestTechnicianIsNotHealthyWhileNoViewerDecodes", "field#1 is healthy, with no fresh frame"},
+	{mutation{name: "a technician's outage is shown as a pause", edits: []edit{{"internal/peer/engine/sfu_leg.go",
+		"if !input.HasAudio {", "input.IsVideoPaused = input.IsVideoPaused || input.Source.Fault == wire.Reason_PUBLISHER_STALLED; if !input.HasAudio {"}}},
+		"TestEachViewerRecordsTheTechniciansOutage", "shows a pause that the technician has not chosen"},
+	{mutation{name: "a leg records no freezes", edits: []edit{{"internal/server/registry/freeze_history.go",
+		"log.TotalMs += ", "if m.session.CallId != \"\" { return }; log.TotalMs += "}}},
+		"TestEachViewerRecordsTheTechniciansOutage", "of this viewer's freezes"},
+	{mutation{name: "a muted participant is forwarded", edits: []edit{{"internal/peer/engine/audio.go",
+		"func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket, earliestAt time.Duration) {",
+		"func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket, earliestAt time.Duration) { if e.isAdmitted() { e.plane.SendAudio(now, packet); return }"}}},
+		"TestNothingFromAMuteOrPauseReachesAParticipant", "is heard although muted"},
+	{mutation{name: "a paused technician is forwarded", edits: []edit{{"internal/peer/engine/intent/intent.go",
+		"return t.local.VideoPaused || t.remote.GetVideoPaused() || ", "return "}, {"internal/peer/engine/sfu_leg.go", "remote.GetVideoPaused() || ", ""}}},
+		"TestNothingFromAMuteOrPauseReachesAParticipant", "while the technician had paused"},
+	{mutation{name: "a removal does not end the leg", edits: []edit{{"internal/server/registry/call.go",
+		`case change.RemoveParticipant != "":`, `case change.RemoveParticipant != "": return applied; case false:`}}},
+		"TestRemovedParticipantWithoutSignalingGetsNothing", "who was removed"},
+	{mutation{name: "a viewer decodes frames of older epochs", edits: []edit{{"internal/peer/engine/grants.go",
+		"epoch == e.authority.GetEpoch()", "epoch <= e.authority.GetEpoch()"}}},
+		"TestViewersRejectLateFramesOfAnOlderEpoch", "no fresh frame was decoded under it"},
+	{mutation{name: "the legs of a lost SFU ignore the budget", edits: []edit{{"internal/server/signaling/leader/admitter.go",
+		"admission.NewQueue(led.config.Admission,", "admission.NewQueue(admission.Config{},"}}},
+		"TestLegsOfALostSFURejoinWithinTheBudget", "exceed the budget"},
+}

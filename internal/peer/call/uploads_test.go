@@ -1,0 +1,39 @@
+package call_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/catalogtest"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// blockedDisk is the output of a peer whose disk operations never return.
+type blockedDisk struct{ engine.Output }
+
+func (blockedDisk) StartOperation(transfer.Operation)    {}
+func (blockedDisk) TransferProgressed(transfer.Progress) {}
+
+func TestUploadOutlastsALeaveThatPrecedesTheFirstSFU(t *testing.T) {
+	c := newCluster(t, 1, registry.Topology_TOPOLOGY_SFU)
+	for _, host := range c.sfus {
+		host.kill()
+	}
+	field := c.join("field", office)
+	field.Output = blockedDisk{}
+	field.scheduleEvent(time.Second, func(now time.Duration) {
+		require.NoError(t, field.device.SendFile(now, &wire.OutgoingFile{Id: 7, File: catalogtest.DescribeFile("abc")}))
+	})
+	field.scheduleEvent(2*time.Second, func(now time.Duration) {
+		require.NoError(t, field.device.ApplyAction(now, &wire.Action{Setting: wire.Setting_LEAVE, Value: true}))
+	})
+	require.True(t, c.RunUntil(10*time.Second, func() bool { return c.getCall().HasEnded() }))
+	upload := c.registry.FindTransfer(c.registry.GetSession("field"), 7)
+	require.Equal(t, wire.TransferState_TRANSFER_ACTIVE, upload.GetState(), upload.GetFailure())
+	require.True(t, c.getCall().NeedsSFU())
+}

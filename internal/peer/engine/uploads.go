@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// departure lets a device finish its uploads to an SFU once its user has left, or the call has ended. Until the last
+// outcome the intent has FinishesUploads, which stops all media, and then the device leaves.
+type departure struct {
+	// reason is the registry's, or NO_REASON.
+	reason wire.Reason
+}
+
+func isDeparting(e *Engine) bool { return e.intents.GetLocal().FinishesUploads }
+
+// convertAction replaces a leave that would fail an upload.
+func (*departure) convertAction(e *Engine, action *wire.Action) *wire.Action {
+	if action.Setting == wire.Setting_LEAVE && action.Value && e.state.HasSfu && len(e.state.OutgoingFiles) > 0 {
+		return &wire.Action{Setting: wire.Setting_FINISH_UPLOADS, Value: true}
+	}
+	return action
+}
+
+// handleUpdate follows the handling of the peers of update.
+func (d *departure) handleUpdate(e *Engine, update *wire.Update) {
+	// Only a primary leg has Legs, also before its first SFU has registered.
+	if !e.state.HasSfu && (update.Legs != nil && e.leg == nil || e.remoteInstance.GetStoreId() == wire.SFUStoreID) {
+		e.state.HasSfu = true
+		e.state.markChanged()
+	}
+	if d.reason = cmp.Or(d.reason, update.DepartureReason); d.reason != wire.Reason_NO_REASON && e.leg == nil &&
+		update.EndReason == wire.Reason_NO_REASON && !isDeparting(e) {
+		_ = e.ApplyAction(e.now, &wire.Action{Setting: wire.Setting_FINISH_UPLOADS, Value: true}) // It fails only after a leave.
+	}
+}
+
+// advance leaves after the last outcome.
+func (d *departure) advance(e *Engine) {
+	if isDeparting(e) && len(e.state.OutgoingFiles) == 0 && e.lifecycle == running && e.authority.GetGeneration() != 0 {
+		_ = e.ApplyAction(e.now, &wire.Action{Setting: wire.Setting_LEAVE, Value: true}) // The lifecycle is running.
+		e.endReason = cmp.Or(d.reason, e.endReason)
+	}
+}
+
+// ShareUplink is dataplane.Plane.ShareUplink for the files of this leg.
+func (l DeviceLeg) ShareUplink(now time.Duration, media DeviceLeg) {
+	l.engine.plane.ShareUplink(now, media.engine.plane)
+}
+
+// GetFileReceiver returns the receiver of the device's uploads.
+func (l *Leg) GetFileReceiver() *transfer.Receiver { return &l.engine.plane.GetTransfers().Receiver }
+
+// SendFile offers a stored file to the device. Its source has the locator id.String().
+func (l *Leg) SendFile(now time.Duration, id wire.TransferID, file *wire.FileInfo) error {
+	return l.engine.SendFile(now, &wire.OutgoingFile{Id: uint64(id), File: file, Source: id.String()})
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package network
+
+func newBatchingSocket(socket *hostSocket) Socket { return socket }

@@ -1,0 +1,4 @@
+package android.content;
+
+/** The only Android class that the generated bindings name. */
+public class Context {}
