@@ -9,7 +9,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func TestFieldPeerThatHearsNothingLeavesTheAttemptToTheExpert(t *testing.T) {
+func TestFieldPeerThatNothingReachableLeavesTheAttemptToTheExpert(t *testing.T) {
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		field, expert := s.field.getNewestInstance(), s.expert.getNewestInstance()

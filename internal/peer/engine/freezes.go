@@ -25,13 +25,13 @@ func describeCall(e *Engine) freezes.Call {
 func getReachability(e *Engine) freezes.Reachability {
 	switch {
 	case e.isReceiving():
-		return freezes.HearsPeerOnRoute
+		return freezes.PeerReachableByRoute
 	case probe.IsRecent(e.now, e.signals.GetActivity().LastAt):
-		return freezes.HearsPeerOnSignaling
+		return freezes.PeerReachableBySignaling
 	case e.channel.IsResponsive(e.now):
-		return freezes.HearsNode
+		return freezes.SignalingReachable
 	default:
-		return freezes.HearsNothing
+		return freezes.NothingReachable
 	}
 }
 

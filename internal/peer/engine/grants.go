@@ -26,7 +26,7 @@ func (e *Engine) getAdoptionTime(grant *wire.Grant) time.Duration {
 	switch {
 	case !e.config.Role.ReceivesVideo():
 		return e.now
-	case grant.GetStep() == wire.Step_WAIT && e.plane.UsesBlindSending():
+	case grant.GetStep() == wire.Step_WAIT && e.plane.SendsWithoutFeedback():
 		// The first fresh keyframe may wait behind blind ones that the link has held.
 		return e.now + exchangeTime + health.MaxFrameAge
 	case e.isReceiving():

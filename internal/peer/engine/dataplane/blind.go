@@ -42,8 +42,8 @@ type blindState struct {
 	sentSize int
 }
 
-// UsesBlindSending reports whether the field peer sends video during an outage, under the epoch that it knows.
-func (p *Plane) UsesBlindSending() bool {
+// SendsWithoutFeedback reports whether the field peer sends video during an outage, under the epoch that it knows.
+func (p *Plane) SendsWithoutFeedback() bool {
 	best := p.routes.GetBest()
 	if best == nil || !p.remoteFeatures.Has(wire.FeatureBlindSending) {
 		return false
@@ -54,7 +54,7 @@ func (p *Plane) UsesBlindSending() bool {
 
 // findBlindRoute returns the route of the next blind keyframe, or nil if the outage gets none.
 func (p *Plane) findBlindRoute() *route.Route {
-	if p.canSend() || !p.UsesBlindSending() {
+	if p.canSend() || !p.SendsWithoutFeedback() {
 		return nil
 	}
 	selected, maxSize := p.routes.FindRelayBeside(p.routes.GetBest()), maxBlindSize
@@ -96,7 +96,7 @@ func (p *Plane) advanceBlindSending() {
 		p.requeueBlindKeyframe()
 	}
 	best := p.routes.GetBest()
-	canSendBlind := p.UsesBlindSending() && track.plannedAt > 0 && p.now-track.plannedAt < route.SilenceTimeout &&
+	canSendBlind := p.SendsWithoutFeedback() && track.plannedAt > 0 && p.now-track.plannedAt < route.SilenceTimeout &&
 		!best.Estimator.IsIntermittent() && !p.routes.HasHeldPackets(p.now, best)
 	p.routes.SetBlindSending(canSendBlind, selected != nil && blind.sentSize > 0)
 	start := sender.GetStart()

@@ -118,7 +118,7 @@ func (p *Plane) planFrame(now time.Duration, track *SendTrack) (bitrate wire.Bit
 	track.discardStaleFrames(now, best, best.GetPacingRate(route.Video))
 	return track.planner.PlanFrame(now, video.Budget{
 		Rate: rate, IsConfirmed: best.IsConfirmed(), UnreportedTime: p.getUnknownTime(best),
-		PrecedesBlindSending: p.UsesBlindSending(), ExceedsWindow: p.routes.ExceedsWindow(),
+		PrecedesBlindSending: p.SendsWithoutFeedback(), ExceedsWindow: p.routes.ExceedsWindow(),
 	})
 }
 

@@ -37,10 +37,10 @@ type Reachability uint8
 
 // Values of Reachability.
 const (
-	HearsNothing Reachability = iota
-	HearsNode
-	HearsPeerOnSignaling
-	HearsPeerOnRoute
+	NothingReachable Reachability = iota
+	SignalingReachable
+	PeerReachableBySignaling
+	PeerReachableByRoute
 )
 
 // Meter is the expert's Observer. It measures each wait for a new picture, however late that is,
@@ -187,11 +187,11 @@ func (m *Meter) findSource(cause wire.Reason, reachability Reachability) wire.Fr
 		return wire.FreezeSource_EXPERT_DISPLAY
 	case cause == wire.Reason_PUBLISHER_STALLED || cause == wire.Reason_PEER_ABSENT:
 		return wire.FreezeSource_FIELD_OFFLINE
-	case reachability == HearsPeerOnRoute:
+	case reachability == PeerReachableByRoute:
 		return wire.FreezeSource_POOR_LINK
-	case reachability == HearsNothing:
+	case reachability == NothingReachable:
 		return wire.FreezeSource_EXPERT_OFFLINE
-	case reachability == HearsNode:
+	case reachability == SignalingReachable:
 		return wire.FreezeSource_FIELD_OFFLINE
 	case m.route.PathKind == wire.PathKind_RELAY:
 		return wire.FreezeSource_RELAY_LOST

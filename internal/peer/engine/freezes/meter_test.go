@@ -91,7 +91,7 @@ func (f *meterFixture) advanceTime(duration time.Duration, hasEvidence bool) {
 		if observed.Stall == wire.Reason_VIDEO_STALLED && f.videoFault != 0 {
 			observed.Stall = f.videoFault
 		}
-		f.Observe(observed, f.route, freezes.HearsNode)
+		f.Observe(observed, f.route, freezes.SignalingReachable)
 		if f.UpdateState(f.describeCall(), f.state) {
 			f.writeCount++
 		}

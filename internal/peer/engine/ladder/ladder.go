@@ -31,8 +31,8 @@ type Ladder struct {
 	position wire.Step
 	// timedSince starts the position's deadline. It moves forward while no step could help.
 	timedSince time.Duration
-	// helpfulAt is when a step could last have helped.
-	helpfulAt time.Duration
+	// stepEligibleAt is when a step could last have helped.
+	stepEligibleAt time.Duration
 	// activeKind is that of the newest active path. It outlasts a rejoin, after which no path is active.
 	activeKind wire.PathKind
 }
@@ -47,7 +47,7 @@ func (l *Ladder) ChooseStep(input *Input) Decision {
 		l.timedSince = input.Now
 		return Decision{}
 	}
-	l.helpfulAt = input.Now
+	l.stepEligibleAt = input.Now
 	isOverdue := input.Now-l.timedSince >= getStepTimeout(l.position, input.RoundTrip)
 	// A new path needs both peers on signaling.
 	if !isOverdue || hasConnectingPath(input) || !probe.IsRecent(input.Now, input.Signaling.LastAt) {
@@ -71,7 +71,7 @@ func (l *Ladder) trackPosition(input *Input) {
 	grant := input.Grant
 	// A step keeps its position while its attempt is open, so that gaps in signaling cannot repeat it forever.
 	isStepOpen := grant.GetOutcome() == wire.Outcome_OPEN && grant.GetStep() == l.position && IsRecoverable(input.Stall)
-	if input.Now-l.helpfulAt > resetTimeout {
+	if input.Now-l.stepEligibleAt > resetTimeout {
 		if l.timedSince = input.Now; !isStepOpen {
 			l.position = wire.Step_WAIT
 		}
@@ -80,7 +80,7 @@ func (l *Ladder) trackPosition(input *Input) {
 	if grant.GetEpoch() != l.epoch {
 		l.epoch = grant.GetEpoch()
 		if grant.Step > wire.Step_WAIT && grant.Reason != wire.Reason_PATH_SWITCH {
-			l.position, l.timedSince, l.helpfulAt = min(grant.Step, wire.Step_REJOIN), input.Now, input.Now
+			l.position, l.timedSince, l.stepEligibleAt = min(grant.Step, wire.Step_REJOIN), input.Now, input.Now
 		}
 	}
 }

@@ -20,8 +20,8 @@ type Contact struct {
 	Signaling probe.Activity
 	// IsFading is true if the link holds its packets for a while, in either direction.
 	IsFading bool
-	// UsesBlindSending is true if the field peer sends video during an outage. HasPictures is true while some arrive.
-	UsesBlindSending, HasPictures bool
+	// SendsWithoutFeedback is true if the field peer sends video during an outage. HasPictures is true while some arrive.
+	SendsWithoutFeedback, HasPictures bool
 }
 
 // CanOpenWait reports whether a wait may begin. A new epoch that the field peer cannot
@@ -46,6 +46,6 @@ func (m *Machine) CanOpenWait(contact Contact) bool {
 		// If only signaling reaches the field peer, that peer opens the wait.
 		return isAnswering
 	default:
-		return !contact.UsesBlindSending || isAnswering || isSignaling
+		return !contact.SendsWithoutFeedback || isAnswering || isSignaling
 	}
 }

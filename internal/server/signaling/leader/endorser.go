@@ -32,7 +32,7 @@ const (
 	rotationTimeout, rotationInterval = 6 * time.Second, 6 * time.Second
 )
 
-// endorser selects the shard that this node sends its tickets to, and that the shards which it leads endorse.
+// endorser selects the shard that this node sends admission requests to, and that the shards which it leads endorse.
 type endorser struct {
 	leader *Leader
 	shard  core.ShardID
@@ -41,7 +41,7 @@ type endorser struct {
 	// lacksMajorityAt is when most shards last had no leader.
 	lacksMajorityAt time.Time
 	shards          []shardHistory
-	// isUnconfirmed is set from a change of shard until its leader is heard. That one may not have accepted tickets yet.
+	// isUnconfirmed is set from a change of shard until its leader is heard. That one may not have accepted requests yet.
 	isUnconfirmed bool
 	// isEnabled is set once shard 0 is known to have a record. Until then its leader may grant without endorsements.
 	isEnabled bool
@@ -99,14 +99,14 @@ func (e *endorser) selectShard(id core.ShardID) {
 	if id != e.shard {
 		e.shard, e.isUnconfirmed, e.request = id, true, nil
 		e.leader.updateAdmitter()
-		e.leader.resubmitTickets()
+		e.leader.resubmitAdmissionEntries()
 	}
 }
 
 func (e *endorser) handleRequest(from core.NodeID, request *nodewire.EndorsementRequest, now time.Time) {
 	if e.isEnabled = true; request.IsEndorsed {
 		if e.isUnconfirmed && core.ShardID(request.Shard) == e.shard {
-			e.leader.resubmitTickets()
+			e.leader.resubmitAdmissionEntries()
 		}
 		e.selectShard(core.ShardID(request.Shard))
 		e.heardAt, e.isUnconfirmed = now, false

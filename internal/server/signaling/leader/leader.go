@@ -148,7 +148,7 @@ func (l *Leader) HandleLeaderChange(id core.ShardID, node core.NodeID) {
 		l.admitter.endorsements.nextRequestAt = time.Time{}
 	}
 	if id == l.endorser.shard {
-		l.resubmitTickets()
+		l.resubmitAdmissionEntries()
 	}
 }
 
@@ -162,11 +162,11 @@ func (l *Leader) updateAdmitter() {
 	}
 }
 
-func (l *Leader) resubmitTickets() {
+func (l *Leader) resubmitAdmissionEntries() {
 	now := l.config.Clock.Now()
 	for led := range l.iterateLedShards {
 		for _, session := range sortSessions(led.submitted) {
-			session.sendTicket(now)
+			session.sendAdmissionEntry(now)
 		}
 	}
 }

@@ -27,7 +27,7 @@ type placementState struct {
 // passes through the admission queue, and peers of earlier releases take the refusal for a full queue.
 func (s *session) awaitsRelay(reason wire.Reason) bool {
 	return s.placement.hasFailed &&
-		(reason == wire.Reason_ADMISSION_QUEUED || s.ticket != nil && s.ticket.request.isAttempt())
+		(reason == wire.Reason_ADMISSION_QUEUED || s.admissionEntry != nil && s.admissionEntry.request.isAttempt())
 }
 
 // explainRefusal returns the reason of the reply to command.

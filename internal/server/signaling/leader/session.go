@@ -31,8 +31,8 @@ type session struct {
 
 	// requests are being committed or wait for admission, in order of arrival.
 	requests []*request
-	// ticket is the session's entry in the admission queue, or nil.
-	ticket *ticket
+	// admissionEntry is the session's entry in the admission queue, or nil.
+	admissionEntry *admissionEntry
 
 	// attemptDeadline belongs to the attempt of attemptEpoch.
 	attemptEpoch    uint64

@@ -112,7 +112,7 @@ func (s *session) computeStatus(now time.Time) (wire.Status, wire.Reason) {
 	switch {
 	case s.awaitsRelay(reason):
 		reason = wire.Reason_RELAY_UNAVAILABLE
-	case s.ticket != nil && s.ticket.request.isAttempt():
+	case s.admissionEntry != nil && s.admissionEntry.request.isAttempt():
 		reason = wire.Reason_ADMISSION_QUEUED
 	case s.state.Grant.Epoch == 0 && reason == wire.Reason_LEASE_EXPIRED:
 		reason = wire.Reason_PEER_ABSENT

@@ -14,7 +14,7 @@ const unloadDelay = wire.HealthLease
 
 // unloadIfIdle packs an ended session whose peers are silent. Their next message loads it again.
 func (s *session) unloadIfIdle(now time.Time) {
-	if s.isRemoved || !s.state.IsSettled() || len(s.requests) > 0 || s.ticket != nil || s.isMaintaining {
+	if s.isRemoved || !s.state.IsSettled() || len(s.requests) > 0 || s.admissionEntry != nil || s.isMaintaining {
 		return
 	}
 	activeAt := selectLater(s.loadedAt, selectLater(s.peers[0].heardAt, s.peers[1].heardAt))

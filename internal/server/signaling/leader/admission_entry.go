@@ -17,8 +17,8 @@ const priorityAgeOffset = 24 * time.Hour
 // repetition would send that one node 40,000 requests a second for a queue of 80,000, and stop its grants.
 const maxEstimateAge = 10 * time.Second
 
-// ticket is a session's one entry in the admission queue.
-type ticket struct {
+// admissionEntry is a session's one entry in the admission queue.
+type admissionEntry struct {
 	// request is the one that a grant admits.
 	request *request
 	class   admission.Class
@@ -29,8 +29,8 @@ type ticket struct {
 }
 
 // hasCurrentEstimate reports whether the grant is not due before the request's next repetition.
-func (t *ticket) hasCurrentEstimate(now time.Time) bool {
-	return t.expectedAt.Sub(now) > wire.QueuedReplyInterval && now.Sub(t.estimatedAt) < maxEstimateAge
+func (e *admissionEntry) hasCurrentEstimate(now time.Time) bool {
+	return e.expectedAt.Sub(now) > wire.QueuedReplyInterval && now.Sub(e.estimatedAt) < maxEstimateAge
 }
 
 // enqueueRequest makes added wait for admission. A peer has one waiting attempt and
@@ -55,8 +55,8 @@ func (s *session) enqueueRequest(added *request) {
 // confirmQueued makes the next reconciliation obtain a QUEUED reply for r.
 func (s *session) confirmQueued(r *request) {
 	r.needsQueuedReply = true
-	if s.ticket != nil {
-		s.ticket.isSent = false
+	if s.admissionEntry != nil {
+		s.admissionEntry.isSent = false
 	}
 }
 
@@ -82,23 +82,23 @@ func (s *session) reconcileAdmission(now time.Time) {
 	if slices.ContainsFunc(s.requests, func(r *request) bool { return r.command.Admitted }) {
 		return
 	}
-	previous, current := s.ticket, s.selectTicket(now)
+	previous, current := s.admissionEntry, s.selectAdmissionEntry(now)
 	if previous != nil && (current == nil || current.class < previous.class) {
 		s.sendAdmissionRequest(&nodewire.AdmissionRequest{Cancel: true})
 	}
-	s.setTicket(current)
+	s.setAdmissionEntry(current)
 	switch {
 	case current == nil:
 		s.sendQueuedReplies(0, "waiting for the other peer")
 	case previous == nil || previous.class != current.class || current.since.Before(previous.since):
-		s.sendTicket(now)
+		s.sendAdmissionEntry(now)
 	case previous.isSent || previous.hasCurrentEstimate(now):
 		current.isSent, current.estimatedAt, current.expectedAt = true, previous.estimatedAt, previous.expectedAt
 		if !previous.isSent {
 			s.sendQueuedReplies(current.expectedAt.Sub(now), "waiting for admission")
 		}
 	default:
-		s.sendTicket(now)
+		s.sendAdmissionEntry(now)
 	}
 }
 
@@ -123,12 +123,12 @@ func (s *session) hasRecoveredSince(r *request, now time.Time) bool {
 	return status == wire.Status_HEALTHY && s.getPeer(r.command.Role).reportedAt.Sub(r.since) > backlogTimeout
 }
 
-// selectTicket returns the entry for the most urgent request on which an admission
+// selectAdmissionEntry returns the entry for the most urgent request on which an admission
 // would be well spent now, or nil.
-func (s *session) selectTicket(now time.Time) *ticket {
-	var best *ticket
+func (s *session) selectAdmissionEntry(now time.Time) *admissionEntry {
+	var best *admissionEntry
 	for _, r := range s.listWaitingRequests() {
-		candidate := s.buildTicket(r, now)
+		candidate := s.buildAdmissionEntry(r, now)
 		if candidate != nil && (best == nil || r.isAttempt() && !best.request.isAttempt()) {
 			best = candidate
 		}
@@ -136,11 +136,11 @@ func (s *session) selectTicket(now time.Time) *ticket {
 	return best
 }
 
-// buildTicket classifies r. It returns nil if r must wait for an absent peer.
-func (s *session) buildTicket(r *request, now time.Time) *ticket {
+// buildAdmissionEntry classifies r. It returns nil if r must wait for an absent peer.
+func (s *session) buildAdmissionEntry(r *request, now time.Time) *admissionEntry {
 	isFieldReachable := s.isReachable(wire.Role_FIELD, now)
 	grant := s.state.Grant
-	built := &ticket{request: r, class: admission.ClassRecovery, since: r.since}
+	built := &admissionEntry{request: r, class: admission.ClassRecovery, since: r.since}
 	switch {
 	case !s.isReachable(wire.Role_EXPERT, now) || r.isAttempt() && !isFieldReachable:
 		return nil
@@ -162,19 +162,19 @@ func (s *session) buildTicket(r *request, now time.Time) *ticket {
 	return built
 }
 
-func (s *session) setTicket(current *ticket) {
+func (s *session) setAdmissionEntry(current *admissionEntry) {
 	if current != nil {
 		s.shard.submitted[s.state.Id] = s
-	} else if s.ticket != nil {
+	} else if s.admissionEntry != nil {
 		delete(s.shard.submitted, s.state.Id)
 	}
-	s.ticket = current
+	s.admissionEntry = current
 }
 
-func (s *session) sendTicket(now time.Time) {
-	s.ticket.isSent, s.ticket.expectedAt = true, time.Time{}
-	ageMs := nodewire.ToMilliseconds(now.Sub(s.ticket.since))
-	s.sendAdmissionRequest(&nodewire.AdmissionRequest{Class: uint32(s.ticket.class), AgeMs: ageMs})
+func (s *session) sendAdmissionEntry(now time.Time) {
+	s.admissionEntry.isSent, s.admissionEntry.expectedAt = true, time.Time{}
+	ageMs := nodewire.ToMilliseconds(now.Sub(s.admissionEntry.since))
+	s.sendAdmissionRequest(&nodewire.AdmissionRequest{Class: uint32(s.admissionEntry.class), AgeMs: ageMs})
 }
 
 func (s *session) sendAdmissionRequest(request *nodewire.AdmissionRequest) {
@@ -184,21 +184,22 @@ func (s *session) sendAdmissionRequest(request *nodewire.AdmissionRequest) {
 	)
 }
 
-// handleDecision handles the admission leader's answer to the session's ticket.
+// handleDecision handles the admission leader's answer to the session's admissionEntry.
 func (s *session) handleDecision(decision *nodewire.AdmissionDecision) {
 	delay := nodewire.ToDuration(decision.DelayMs)
 	if decision.Result == wire.Result_QUEUED {
-		s.ticket.estimatedAt = s.shard.config.Clock.Now()
-		s.ticket.expectedAt = s.ticket.estimatedAt.Add(delay)
-		if leader := s.shard.leader; s.ticket.class == admission.ClassJoin && s.ticket.expectedAt.After(leader.joinsDrainAt) {
-			leader.joinsDrainAt = s.ticket.expectedAt
+		s.admissionEntry.estimatedAt = s.shard.config.Clock.Now()
+		s.admissionEntry.expectedAt = s.admissionEntry.estimatedAt.Add(delay)
+		entry, leader := s.admissionEntry, s.shard.leader
+		if entry.class == admission.ClassJoin && entry.expectedAt.After(leader.joinsDrainAt) {
+			leader.joinsDrainAt = entry.expectedAt
 		}
 		s.sendQueuedReplies(delay, "waiting for admission")
 		return
 	}
-	decided := s.ticket.request
-	s.setTicket(nil)
-	// A repetition of the ticket that crossed this decision has made a second entry.
+	decided := s.admissionEntry.request
+	s.setAdmissionEntry(nil)
+	// A repetition of the entry that crossed this decision has made a second entry.
 	s.sendAdmissionRequest(&nodewire.AdmissionRequest{Cancel: true})
 	if decision.Result == wire.Result_APPLIED {
 		decided.command.Admitted = true
