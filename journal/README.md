@@ -2,6 +2,7 @@
 
 Each file records one design decision: the problem, every option with its numbers, and what failed. Figures are those of
 their time, and a later entry may replace an earlier design. [Performance](../docs/performance.md) has the current ones.
+Commit hashes after release cea17701 name development commits that were squashed, so they no longer resolve. Neither do a few earlier ones.
 
 ## Health and recovery
 

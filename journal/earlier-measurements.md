@@ -1,7 +1,287 @@
 # Earlier measurements
 
-[Performance](../docs/performance.md) has the current figures. All sections but the first three predate the route redesign;
-`git show c525ea2:docs/performance.md` prints the whole page that they come from.
+[Performance](../docs/performance.md) and [capacity](../docs/capacity.md) have the current figures. These are the superseded ones, newest first, in the words of their time.
+The last three sections predate the route redesign; `git show c525ea2:docs/performance.md` prints the whole page that they come from.
+
+The pages name only the kind of build that a figure measured. These are the commits:
+
+| Figures | Commit |
+|---|---|
+| Pre-release: the flap and the signaling outage against cea17701; the blackout against it | ad7c54a4; f5cfb742 |
+| Everyday links, the narrow backup, rate control, files, and speech on virtual time | ca79e2c5, all but files with the [rules for shared policers](crowded-sites.md#unequal-shares-of-a-policer) |
+| The recorded links among them | 55c749f6 |
+| Leases on starved nodes | f10430f2 |
+| Older: the flap with 40,000 sessions, the registry and the relay | e8733bb |
+| Speech, fault classes, two uplinks, regions, the rolling restart, the API, a full relay and the browser benchmark | 5d81efa |
+| Urgent photos in browsers, loading the SDK, and calls without lanes | Shortly before 75ae0c6 |
+| One signaling node's share; listings | 15efd92; ac78ff7 |
+| Site networks; transports | 2e8a6bb to ede0a49; ecbd8c9 and 0de41a5 |
+
+## Builds between cea17701 and the next release
+
+Tables of **ad7c54a4 and cea17701** share one method. Three runs of each commit alternated on a 32-core AMD EPYC virtual machine, with `--seed 401 --byte-scale 0.01`.
+That seed was not used for tuning. Four scenarios ran at once, on 10 cores each in real time and 6 each on virtual time. Every run was valid, and none violated an invariant.
+On virtual time the three runs are identical, so those figures do not show the variation between seeds.
+
+### The regional flap
+
+In `regional-flap.yaml`, a fifth of the sessions lose their link for 3 to 10 s. These runs have 800 sessions (`--scale 0.02 --webrtc-share 0.05 --skip-peer-sync`).
+
+| Measure | ad7c54a4 | cea17701 | Target |
+|---|---|---|---|
+| p99 excess freeze, ms | 120-176 | 108-132 | 200 |
+| Same address | **159-186** | 75-132 | 150 |
+| New address | 118-147 | 124-198 | 250 |
+| Direct route lost | 92-110 | 85-91 | 200 |
+| Longest excess freeze, s | 0.16-0.19 | 0.12-0.20 | 1.5 |
+| p99 save gap, s | 4.7-5.0 | 4.6-5.1 | 8 |
+| Median video rate afterwards, kbit/s | 1,493-1,494 | 1,493-1,494 | 1,000 |
+| Longest stall outside the fault, s | 0 | **0-1.15** | 0 |
+
+At this size the p99 of the calls that keep their address is the worst of 80. With 1,200 such calls and three seeds, it is 105-118 ms against 92-114 ms for cea17701, which meets the goal.
+Their p90 is 38-43 ms against 33-37 ms, for an unknown cause.
+
+On 8 cores of a contended host, three valid runs of c5338e0e (seeds 501-503) had a p99 of **161-310** ms. The generator's p99 lag was 24 ms in the best of them, and 43-47 ms in the others.
+
+### A region's blackout
+
+**No run at this size is valid,** because some generator machines always lost most of their time to their hypervisors for a while. These are the two newest; no invariant was violated.
+12 signaling nodes with 4 threads on 6 cores, 30 relays of 4 cores and the generators of 8 cores were separate virtual machines on shared hosts, joined by a user-space tunnel.
+
+    galewright loadtest scenarios/region-blackout.yaml --seed 304 --byte-scale 0.01 --webrtc-share 0.05 --tls --skip-peer-sync --listen :7500 --workers 672
+
+| Measure, in seconds | 9f8ea3ab, seed 304 | 18ba8633, seed 305, with three starved relays | Target |
+|---|---|---|---|
+| Workers that lagged; worst p99 lag, ms | 9 of 672; 92 | 29 of 518; 101 | None; 50 |
+| Excess freeze of the 12,000: median; p99 | 0.21; 0.49 | 0.24; **3.2** | p99 of 1, or 2.1 on ferries |
+| Their longest excess freeze | 8.2 | 11.5 | 12 |
+| From a usable network to `healthy`: median; p99 | 0.86; 3.8 | 1.0; 5.4 | |
+| Other regions: stalled sessions; longest excess freeze | 56; 5.5 | **323**; 16.5 | p99.9 stall of 0 |
+| p99 save gap | 8.5 | 9.7 | 12 |
+| p99 join | **6.7** | **16** | 4 |
+
+In the second run, calls stalled on those relays before any fault was injected. Joins are slow partly because the nearest region's nodes are almost at `max-sockets`.
+Neither run opened a ticket path. [The journal](where-the-time-goes.md) shows where the time went.
+
+The valid runs have 2,000 sessions (`--scale 0.05 --tls`, seeds 501-503). Three of f5cfb742 alternated with three of cea17701, whose first was invalid. With three signaling
+nodes, the reboot stops every shard of these builds, so the picture returns without the registry. [The journal](remote-standby.md) has the other designs.
+
+| Measure | f5cfb742 | cea17701 | Target |
+|---|---|---|---|
+| p99 excess freeze, s: terrestrial; ferries | 0.37-0.42; 0.44-0.52 | 55-56; 56-58 | 1; 2.1 |
+| Stalled sessions of other regions | 0 | 0 | 0.1% |
+
+c5338e0e has only [invalid runs](where-the-time-goes.md#both-commits-on-one-machine) at this size, on a contended host.
+
+### No signaling node
+
+In `signaling-outage.yaml`, all signaling nodes are down for 75 s while relays fail and addresses change. These runs have 400 sessions and three relays (`--scale 0.01 --tls --skip-peer-sync`).
+
+| Measure, in seconds | ad7c54a4 | cea17701 | Target |
+|---|---|---|---|
+| p99 excess freeze of relayed calls | 0 | **39.8-40.1** | 2.8 |
+| Excess freeze of direct calls with a new address: median | 0 | **20.3-22.1** | 1.1 |
+| Their p99 | **0.93-2.34** | **28.9-29.3** | 2.2 |
+| p99.9 stall of the other direct calls | 0 | 0 | 0 |
+| p99 save gap after the nodes return | 2.0-2.5 | 2.3-2.9 | 7 |
+
+One run of ad7c54a4 misses one goal. Three seeds of fb0c8d05 meet all goals, with a p99 of 0-1.55 s for the new addresses. At this size no call loses both relays at once, so the queue for ticket paths is not measured.
+[The journal](relay-tickets.md#results) lists earlier runs, and [the browser SDK](../docs/browser.md#without-signaling-nodes) has the figures of browsers.
+
+### Everyday links
+
+`everyday-links.yaml` has no incident: its calls carry speech and files on recorded links, a downlink that pauses, crowded sites and a narrow satellite link. These are 400 sessions (`--scale 0.01 --virtual-time --traces DIR`).
+The column *ca79e2c5+* is one run with seed 401 of that commit with the [rules for shared policers](crowded-sites.md#unequal-shares-of-a-policer), before the later rules for fades.
+
+| Measure | Group | ca79e2c5+ | cea17701 | Target |
+|---|---|---|---|---|
+| p99 excess freeze, s | UMTS | **7.11** | **9.93** | 3.4 |
+| | AT&T | **5.24** | **5.60** | 4.1 |
+| | Verizon | **3.77** | **3.78** | 1.5 |
+| | Crowded sites | 0 | **17.0** | 0 |
+| | Narrow satellite link | 0 | 0.92 | 1.5 |
+| p99 stall, s | Pausing downlink | 0 | **17.8** | 1 |
+| | UMTS | **35.9** | **42.1** | 27 |
+| | AT&T | **18.7** | **19.1** | 18 |
+| p99 time in gaps, s | Policer; short queue | **2.39**; 0.39 | **3.57; 42.6** | 2 |
+| p1 of healthy time, % | Crowded sites | 100 | **83** | 95 |
+| Median video rate, kbit/s | UMTS; AT&T | 648; 857 | 647; 866 | 540; 700 |
+| | Policer | 429 | 542 | 350 |
+| | Short queue | **149** | **129** | 150 |
+| | Narrow satellite link | 99 | **89** | 90 |
+| p5 of saved file data, kbit/s | Crowded sites | 105 | 43 | 30 |
+| Median overhead ratio | Policer | 1.25 | **1.31** | 1.3 |
+
+That run meets **14** of the 21 goals, and cea17701 meets **8**. A p99 is the worst session of a group, so one site decides it: another draw of the Verizon sites gives 1.31 s.
+A [thumbnail](thumbnail.md) counts as a frame. The mean time on thumbnails is 11.0 s of 115
+on the pausing downlink, 2.8 s on UMTS, 0.7 s on AT&T, 0.5 s on the satellite link, 0.2 s on Verizon and 0 at crowded sites.
+The journal has what the rules for [crowded sites](crowded-sites.md) and for [fades](fading-links.md) gain by themselves.
+
+With the later rules for fades, the same run at 55c749f6 has these figures. Its video rates are 656 and 857 kbit/s, and the p1 of words heard is 100%.
+
+| Group | p99 excess freeze, s | p99 stall, s | Mean time on thumbnails, s |
+|---|---|---|---|
+| UMTS | **4.78** | **33.7** | 2.6 |
+| AT&T | **5.25** | **18.7** | 0.7 |
+| Verizon | **3.03** | | 0.2 |
+
+The mean time on thumbnails is under 0.05 s. At the second failure, at least five of 200 calls exceed 1 s. In the timelines of another draw, an epoch that began just as the uplink died cost such calls a second keyframe.
+
+## Builds between bfc521f and cea17701
+
+### The regional flap with 4,000 sessions
+
+The larger runs are of earlier commits, with 4,000 sessions on 32 cores
+(`--scale 0.1 --webrtc-share 0.05`). Three runs of 91b3a7d alternated with three of bfc521f, all with seed 201.
+
+| Measure | 91b3a7d | bfc521f | Target |
+|---|---|---|---|
+| p99 excess freeze, ms | 125-135 | 147-168 | 200 |
+| Same address | 96-125 | **152-159** | 150 |
+| New address | 130-199 | **181-299** | 250 |
+| Direct route lost | 94-108 | 90-160 | 200 |
+| Longest excess freeze, s | 0.24-1.18 | 1.14-1.21 | 1.5 |
+| p99 save gap, s | 4.9-5.2 | 4.7-5.0 | 8 |
+| Median video rate afterwards, kbit/s | 1,492-1,493 | 1,494 | 1,000 |
+| Median rate of saved file data, kbit/s | 1,666-1,841 | 1,748-1,780 | 1,000 |
+| The other 3,200 sessions: median overhead ratio | 1.09 | 1.09 | 1.2 |
+| How many of them stall | 0 | Not reported | 1 in 10,000 |
+| CPU time of all processes, s | 2,460-2,554 | 2,201-2,343 | |
+
+With `--tls`, which bfc521f lacks, three runs on a busier host had a p99 of **130-230** ms. These runs omit the peers' syncs. With them,
+`TestCommandsSurviveCrashesAt2GiB` takes 40-41 s, against 38-45 s at bfc521f (three alternating runs).
+
+### 40,000 sessions
+
+**The rest of this section measured e8733bb; no later commit has run these scenarios at this scale.** That commit lacks the
+[fix for freezes outside the fault](mutual-competition.md), the fix for the probable cause of the slow recovery without a registry majority, and [tickets](../docs/tickets.md).
+
+12 signaling nodes of 4 cores, 30 relays of 3 cores and up to 68 generators of 8 cores are separate virtual machines, joined by a user-space
+tunnel with an MTU of 1,500. 2,000 sessions use WebRTC, and a new address is a new port. Release a457f88 ran once and without TLS.
+
+    galewright loadtest scenarios/NAME.yaml --seed 201 --byte-scale 0.01 --webrtc-share 0.05 --tls --skip-peer-sync --listen :7500 --workers 469
+
+The flap ran three times, and each other scenario once.
+
+| Scenario | Measure | e8733bb | a457f88 | Target |
+|---|---|---|---|---|
+| `regional-flap.yaml` | p99 excess freeze of the 8,000, ms | 162-182 | 393 | 200 |
+| | Longest excess freeze, s | **1.27-2.04** | 0.65 | 1.5 |
+| | Stall, with the outage itself, s: mean; p99 | 6.69-6.76; 10.1 | 6.81; 10.2 | |
+| | Other sessions that stall; their largest excess freeze, s | **34-42; 9.7-28.1** | 1; 0 | 3; 1.5 |
+| `regional-flap-two-uplinks.yaml` | p99 excess freeze: 8,000 affected; the 2,000 that lose both uplinks, ms | 92; 128 | | 400 |
+| | With a terrestrial uplink left: p99 stall; p95 longest gap, ms | 0; **434** | | 0; 350 |
+| `server-loss.yaml` | p99 excess freeze when one relay fails; a third of them, s | 0; **4.2** | | 0.5; 4 |
+| | After a new address without a registry majority, s | **17.8** | | 1 |
+| `rejoin-storm.yaml` | p99 excess freeze, which the admission budget dictates, s | 19.2 | | 20 |
+
+| Cohort of the flap, whole run | Excess freeze of stalled sessions, ms: median; p99 | Video, kbit/s | p99 join, s | p99 save gap, s |
+|---|---|---|---|---|
+| Cellular | 22-23; 205-244 | 1,463-1,481 | 1.9 | 4.7-4.8 |
+| LEO | 1-2; 93-131 | 1,496 | 1.7-1.8 | 2.6-3.0 |
+| GEO | 0; 410-1,223 | 1,009-1,038 | 4.9-5.0 | 9.3-9.6 |
+| `udp` transport | 8; 199-216 | 1,471-1,474 | 3.8 | 6.6-6.7 |
+| WebRTC | 0-7; 150-171 | 1,438-1,472 | 3.7-4.2 | 7.3-8.2 |
+
+### Cost
+
+| Measure | One uplink | Two uplinks | a457f88, one uplink | Target |
+|---|---|---|---|---|
+| Mean cores of a signaling node, whole flap | 0.45-0.47 | 0.46 | 0.52 | |
+| In the last 40 s | **0.30-0.33** | **0.35** | 0.43 | 0.3 |
+| Its mean memory then, MB | **361-368** | **382** | 288 | 250 |
+| Peak memory of the largest, MB | 425-443 | 435 | 396 | |
+| Messages from peers; commits a second, last 40 s | 45,600; 5,600 | 49,500; 7,000 | 49,700; 9,700 | |
+| Freeze reports | 8,100 | 2,100 | 8,000 | |
+| Relay allocations; second standbys among them | 51,200; 11,200 | 50,400; 10,000 | 51,100; 11,100 | |
+| Mean cores; peak MB of a relay | 0.36; 53-60 | 0.40; 66 | 0.34; 55 | |
+| Mean relay egress at nominal packet sizes, Gbit/s | 20-21 | 33 | 20 | |
+
+In `server-loss.yaml`, a signaling node peaks at 2.6 cores and 764 MB, and a relay at 1.2 cores and 356 MB.
+The further commits and egress with two uplinks come mostly from files, which finish twice as often.
+[The journal](mechanism-costs.md) measures routes, second standbys and freeze reports alone.
+
+### Speech
+
+At 5d81efa with speech, the flap's p99 excess freeze is 126-145 ms at 1,200 sessions (`--speech --scale 0.03 --webrtc-share 0.05 --tls`).
+No session outside the fault stalled. The p99 save gap is **6.0-8.4** s (target 8).
+
+On WebRTC the three delays are **68-71**, **325-338** and 470-488 ms, and one run is just under 95% at 64 kbit/s and on Verizon.
+
+### Harsh links and two uplinks
+
+`harsh-links.yaml` has the last two faults on other links, and more severe. Heavy loss on GEO then gives 0.92-1.62 s (2), and the cellular
+collapse **2.2-2.5** s (1). In a collapse, video waits for the file data that was in flight before any report could show the change.
+
+The p95 excess freeze is 0 s (target 0.5), as with a457f88, when that uplink goes silent in one or both directions, flaps, falls to 100 kbit/s,
+loses 40% of its packets, or has an MTU of 600 or a round trip of 3 s. When it fails on a ship whose 12 sessions then share a GEO link,
+the figure is 0-0.22 s (target 3), against 0.30-0.32 s in four alternating runs of a457f88.
+
+### 48 signaling nodes
+
+[Capacity](../docs/capacity.md#48-nodes) has the method.
+
+| Commit | Sessions; cores a node | Steady cores; µs a session-second | MB a node | Recovery p50; p99 | With four nodes killed |
+|---|---|---|---|---|---|
+| d9eb464 | 380,000-390,000, still joining; 2 | 0.74; **92** | 600, at most 860 in the flap | 1.1; **6.4** s | |
+| d9eb464 | 395,000; 1, of which the node got 0.6 | Overloaded | 790, at most 2,400 | **Did not finish** | |
+| 75eff44 | 400,000; 2 | 0.63; **76** | | 0.26; **2.8** s | 0.85; **5.3** s |
+| 88c424d | 400,000; 1 | 0.59; **70** | 860-910, at most 1,500 | 0.61; **5.5** s | 5.1; **17.5** s |
+| 88c424d | 200,000; 1 | 0.44; **106** | 450 | 0.24; **1.5** s | 0.48; **3.3** s |
+
+In the second row, a node ran for 0.58 s of each second and waited for its core for 0.47 s. It refused new sessions, but the existing ones did **not** keep
+their deadlines: only 70% had a health lease before any fault, and 30% after the kill. [The journal](signaling-saturation.md#the-second-run-of-400000-sessions) has the profile.
+
+## Older builds: recorded uplinks and other scenarios
+
+These sections measured commit 5d81efa in real time, over the loopback of AMD EPYC virtual machines with 8 or 32 cores,
+which several runs shared. A range covers three runs, with seeds from 201. Invalid runs are omitted, and no valid run violated an invariant.
+
+### Recorded uplinks
+
+`recorded-uplinks.yaml` sends video and files over cellular traces, with 420 `udp` / 84 WebRTC sessions (`--scale 0.2`). Values are means
+of 230 s at 5d81efa, before the rules for fades, and targets are in parentheses.
+
+| Uplinks | Excess freeze on one uplink, stall on two, s | Median `frame_delay_ms` | Video, kbit/s |
+|---|---|---|---|
+| AT&T | **3.79-3.85** / **3.65-4.26** (2.5) | 307-310 / 312-322 (350) | 875-876 / 861-873 (750) |
+| UMTS | 0.87-1.19 / **0.66-1.53** (1.5) | 324-353 / 298-348 (450) | 720-736 / 700-769 (630) |
+| Verizon | **0.51-0.61** / **0.48-0.62** (0.5) | **172-177** / **172-182** (160) | 1,365-1,374 / 1,357-1,374 (1,330) |
+| AT&T and Verizon | 0.13-0.22 / 0-0.14 (1) | 169-174 / 163-177 (220) | 1,435-1,438 / 1,433-1,435 (1,300) |
+| AT&T and LEO | 0 / 0 (0.1) | 40-41 / 33-64 (200) | 1,499 / 1,496-1,499 (1,400) |
+| UMTS and AT&T | **2.77-4.92** / **3.31-4.67** (3.5) | **352-355** / **349-362** (350) | 1,077-1,096 / 1,076-1,101 (900) |
+| AT&T and GEO | 0.02-0.13 / 0-0.21 (0.5) | 422-431 / 410-416 (450) | 1,027-1,032 / 1,018-1,027 (850) |
+
+A run meets **18 to 20** of the 23 goals on either transport.
+On AT&T, the queue and the keyframe behind each pause put the [floor](paused-links.md) near 4 s.
+
+### Other scenarios
+
+These figures are of 5d81efa.
+
+| Scenario | Run | Result | Target |
+|---|---|---|---|
+| `regional-flap-two-uplinks.yaml` | Large | p99 excess freeze 76 ms; after losing both uplinks 116 ms | 400 |
+| | | With a terrestrial uplink left: p99 stall 0; p95 longest gap **400** ms | 0; 350 |
+| `server-loss.yaml` | Large | p99 excess freeze in the first relay failure **1.4** s; in the second 2.1 s | 0.5; 4 |
+| | | After a new address without a registry majority: 0.18 s | 1 |
+| `rejoin-storm.yaml` | Large | p99 excess freeze 18.9 s, which the admission budget dictates | 20 |
+| `regional-flap-node-failure.yaml` | Mixed | p99 excess freeze 1.4-2.5 s | 3 |
+| `relays-nearly-full.yaml` | Scale 0.02, two runs | Resident sessions: p99 stall 0 s; p1 of fresh frames 98% | 0; 90 |
+| | Mixed, one run | **1.2** s; 98% | 0; 90 |
+| `unusual-links.yaml` | Both transports | Median excess freeze on a link that pauses: 2.3-2.4 / 2.3 s | 2.5 |
+| | | After an outage of a shared downlink: 0.12 / **0.14-2.13** s | 2 |
+| | | Video with 100 ms of jitter: 1,653-1,684 / 1,634-1,675 kbit/s | 1,000 |
+| `narrow-links.yaml` | | Longest excess freeze after an outage at 310 kbit/s: 0.04-0.07 s | 3 |
+| | | Healthy time of a site that shares a narrow link: **84-100**% | 90 |
+| `traces-no-incident.yaml` | Mixed, one run | No admissions; median excess freeze 0.3 s in 100 s | 2 |
+| `backup-bytes.yaml` | One run on each transport | An idle backup or metered uplink carries 0.6 MB an hour | 1 MB |
+| `relay-return.yaml` | The same | At p90, a session sends under 0.1% through the relay 30 s after its direct route returns | 5% |
+| `file-two-uplinks.yaml` | WebRTC, one run | Beside video, a file gets 7.0 Mbit/s of two cellular uplinks, direct or relayed | 6.16 |
+| `long-outage.yaml` | WebRTC, one run | **One file** is [not yet complete](outage-lengths.md) at the end | All |
+
+A mixed run has 400 sessions (`--scale 0.01 --webrtc-share 0.3`). A large one is a single run of 2,000 (`--scale 0.05 --webrtc-share 0.05 --tls`);
+`server-loss.yaml` and `rejoin-storm.yaml` keep their own admission rate.
 
 ## a61fec7 against c525ea2
 

@@ -165,7 +165,7 @@ One run of 18ba8633 with seed 305, which cost 89 core-hours. **It is invalid, an
 
 The servers' machines were the difference that the logs show. In every second, some relay lost 45-70% of its time to its hypervisor, and some signaling node about 55%. Calls began to stall at 8 s, twenty seconds before the first injected fault,
 and their peers' complaints took relays 6 and 11 of region 1 out of use before the blackout, and relay 1 during it. A call whose only surviving standby is on such a relay needs an admission, and that wait was a third of the slowest tenth's frozen time.
-So this run measured a blackout together with gray failures of a quarter of the nearest region's relays. **It does not rule out a regression since 9f8ea3ab,** and neither does the [comparison on one machine](#both-commits-on-one-machine).
+So this run measured a blackout together with gray failures of a quarter of the nearest region's relays. **It does not rule out a regression since 9f8ea3ab.** The [valid comparison on one machine](#a-valid-comparison) found none in the terrestrial freeze, with 2,000 sessions.
 
 Every invariant held. Joins took 16 s at p99, and the question stays open. The refusals continued, so reservations were not their only cause: three nodes of 18,700 sockets each are nearly full with that region's and the failed one's peers.
 Admissions stopped for 3 s when a starved node handed their shard on, which is the long lease's price. That node also ran out of descriptors, and its log could not open its tables for half a second. Only the production command had kept a reserve; now every node does.
@@ -199,6 +199,23 @@ To save time, each blackout had 16 cores: 501 ran beside 502, and 503 beside the
 
 No session outside the flap stalled.
 
-**These runs show no regression, and cannot exclude one.** In each pair of blackouts, the commit with more lag has the longer terrestrial freeze: c5338e0e twice, and 9f8ea3ab once. Starvation alone took 9f8ea3ab to 2.5 s,
+**These runs show no regression, but could not exclude one.** In each pair of blackouts, the commit with more lag has the longer terrestrial freeze: c5338e0e twice, and 9f8ea3ab once. Starvation alone took 9f8ea3ab to 2.5 s,
 and c5338e0e reached 0.54 s in the run with the least lag. Both commits used the same CPU time within 4%. But c5338e0e had more and longer stalls outside the fault in its two most starved runs,
 so it may tolerate starvation less well. A valid comparison needs one run at a time, and about 30 minutes for three seeds.
+
+### A valid comparison
+
+The later build alternated with the one before the [third relay path](third-relay-path.md) and the [storm priorities](storm-priorities.md), on an otherwise idle machine. Cells list seeds 511, 512 and 513. All three runs of the later build are valid.
+
+    galewright loadtest scenarios/region-blackout.yaml --scale 0.05 --tls --byte-scale 0.01 --skip-peer-sync --seed SEED
+
+| 2,000 sessions, in seconds | Later build | Earlier build | Goal |
+|---|---|---|---|
+| p99 excess freeze, terrestrial | 0.40, 0.39, 0.49 | 0.41, 0.39, 0.38 | 1 |
+| The same for relayed calls | 0.30, 0.28, 0.74 | | 1 |
+| The same for ferries | 0.48, 0.33, 0.49 | | 2.1 |
+| Stalls in the other regions | None | | 0 |
+| p99 join | 2.2, 3.5, **4.5** | | 4 |
+| p99 save gap | **16.6, 14.4, 14.2** | | 12 |
+
+The terrestrial freeze is the same in two pairs and 0.11 s longer in the third, so those changes did not cause the 3.2 s of the starved run, as far as this size can show. Joins missed their goal once, and the save gap in every run.
