@@ -41,8 +41,9 @@ func newCreateCallCommand() *cobra.Command {
 	}
 	var request api.CreateCallRequest
 	flags, lifetime := command.Flags(), addLifetimeFlag(command)
-	flags.StringVar(&request.Topology, "topology", "direct",
-		"direct, for two people and encrypted end to end; sfu, for up to eight; or auto, which switches between them")
+	flags.StringVar(&request.Topology, "topology", "",
+		"direct, for two people and encrypted end to end; sfu, for up to eight; or auto, which switches between them (default: direct, or sfu with --record)")
+	flags.BoolVar(&request.Recording, "record", false, "record the call from its start")
 	flags.StringVar(&request.Region, "region", "", "`NAME` of the preferred region of the SFU (default: the nearest to the technician)")
 	field, experts := flags.String("field", "", "`NAME` of the technician"), flags.StringArray("expert", nil, "`NAME` of an expert; repeat it for each")
 	return configureAPICommand(command, display.WriteInvitations,

@@ -23,6 +23,13 @@ const (
 	instanceSize     = 8
 )
 
+const (
+	// MaxFrameGap is the longest time between two frames that leaves no hole, unless three frame intervals are longer.
+	MaxFrameGap = 500 * time.Millisecond
+	// ClockTolerance is the greatest difference between two estimates of one [Source.ClockOrigin]. More is a step of the clock.
+	ClockTolerance = 2 * time.Second
+)
+
 // ErrInvalidSegment reports a segment that is truncated or has another format.
 var ErrInvalidSegment = errors.New("recording: invalid segment")
 

@@ -54,6 +54,7 @@ func checkCalls(t *testing.T, f *fixture, client *validatingClient) {
 	require.True(t, callOperation[api.CallRecord](client, "DELETE /v1/calls/survey", "", 200).Ended)
 	callOperation[api.Error](client, "POST /v1/calls/survey/participants", expertParticipant, 409)
 	callOperation[api.Error](client, "GET /v1/calls/other", "", 404)
+	checkRecordingFlag(t, client)
 
 	callOperation[any](client, "PUT /v1/cluster/sfus/sfu-1/drain", "", 202)
 	require.Equal(t, "draining", callOperation[api.Cluster](client, "GET /v1/cluster", "", 200).SFUs[0].State)

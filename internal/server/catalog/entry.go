@@ -110,6 +110,9 @@ func (c *Catalog) AddEntry(ctx context.Context, call CallKey, entry *Entry) erro
 	if err != nil {
 		return err
 	}
+	if entry.Kind == kindSegment {
+		return c.createOnce(ctx, call.formatPrefix()+uploadedDirectory+entry.ID.String()+entrySuffix, encoded)
+	}
 	return c.createOnce(ctx, FileKey{call, entry.ID}.formatKey(entrySuffix), encoded)
 }
 
@@ -142,13 +145,17 @@ func parseFileKey(key, suffix string) (file FileKey, isValid bool) {
 
 // ReadEntry fails with [fs.ErrNotExist] if file has no entry. It does not look for a tombstone, as ListFiles does.
 func (c *Catalog) ReadEntry(ctx context.Context, file FileKey) (*Entry, error) {
-	encoded, err := c.readObject(ctx, file.formatKey(entrySuffix))
+	return c.readEntryAt(ctx, file.formatKey(entrySuffix))
+}
+
+func (c *Catalog) readEntryAt(ctx context.Context, key string) (*Entry, error) {
+	encoded, err := c.readObject(ctx, key)
 	if err != nil {
 		return nil, err
 	}
 	entry := new(Entry)
 	if err := json.Unmarshal(encoded, entry); err != nil {
-		return nil, fmt.Errorf("catalog: entry %s: %w", file.formatKey(entrySuffix), err)
+		return nil, fmt.Errorf("catalog: entry %s: %w", key, err)
 	}
 	return entry, nil
 }

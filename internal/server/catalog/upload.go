@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/peer/storage/objectstore"
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/wire"
@@ -136,8 +137,12 @@ func (f *uploadedFile) Publish(epoch wire.Epoch) (key string, err error) {
 	if key, err = f.File.Publish(epoch); err != nil {
 		return "", err
 	}
+	kind := KindFile
+	if f.info.MimeType == recording.MIMEType {
+		kind = kindSegment
+	}
 	return key, objectstore.WrapBucketError(u.catalog.AddEntry(u.ctx, u.config.Call, &Entry{
-		ID: DeriveFileID(u.config.SessionID, f.id), Kind: KindFile, CallID: u.config.Call.ID,
+		ID: DeriveFileID(u.config.SessionID, f.id), Kind: kind, CallID: u.config.Call.ID,
 		Name: f.info.Name, Directory: f.info.Directory, OriginalName: f.info.OriginalName, MIMEType: f.info.MimeType,
 		Metadata: f.info.Metadata, Size: f.info.Size, SHA256: hex.EncodeToString(f.info.Digest),
 		Sender: u.config.Sender, SessionID: u.config.SessionID, StoredAt: time.Now().UTC().Truncate(time.Millisecond), Key: key,

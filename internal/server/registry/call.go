@@ -96,6 +96,9 @@ func (r *Registry) applyCallChange(command *Command) Result {
 			Id: change.CallId, Topology: change.Create.Topology, Region: change.Create.Region, ShardCount: change.Create.ShardCount,
 			CreatedAtMs: command.TimeMs,
 		}
+		if err := created.setRecording(change.GetSetRecording(), command.TimeMs); err != nil {
+			return rejectAsStale(err.Error())
+		}
 		return r.addParticipants(created, change.Create.Participants, command)
 	case call == nil:
 		return rejectAsStale("the call does not exist")
@@ -117,6 +120,8 @@ func (r *Registry) applyCallChange(command *Command) Result {
 		return rejectAsStale("the call exists with another topology")
 	case change.Create != nil:
 		return applied
+	case change.SetRecording != nil:
+		return r.changeRecording(call, *change.SetRecording, command.TimeMs)
 	case change.AddParticipant != nil:
 		return r.addParticipants(call.CloneVT(), []*CallParticipant{change.AddParticipant}, command)
 	case change.AssignSfu.GetSequence() > call.Sfu.GetSequence():

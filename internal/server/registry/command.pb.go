@@ -307,6 +307,8 @@ type CallChange struct {
 	AssignStandbySfu *SFUAssignment `protobuf:"bytes,140,opt,name=assign_standby_sfu,json=assignStandbySfu,proto3" json:"assignStandbySfu,omitempty"`
 	// Only creates and ends secondary legs, as every other change also does.
 	UpdateLegs bool `protobuf:"varint,141,opt,name=update_legs,json=updateLegs,proto3" json:"updateLegs,omitempty"`
+	// Starts or stops the recording. It may accompany create, and then counts only if that creates the call.
+	SetRecording *bool `protobuf:"varint,160,opt,name=set_recording,json=setRecording,proto3,oneof" json:"setRecording,omitempty"`
 }
 
 func (x *CallChange) Reset() {
@@ -367,6 +369,13 @@ func (x *CallChange) GetAssignStandbySfu() *SFUAssignment {
 func (x *CallChange) GetUpdateLegs() bool {
 	if x != nil {
 		return x.UpdateLegs
+	}
+	return false
+}
+
+func (x *CallChange) GetSetRecording() bool {
+	if x != nil && x.SetRecording != nil {
+		return *x.SetRecording
 	}
 	return false
 }
@@ -810,6 +819,7 @@ func (m *CallChange) CloneVT() *CallChange {
 	r.AddParticipant = protobuf_go_lite.CloneVTValue(m.AddParticipant)
 	r.AssignSfu = protobuf_go_lite.CloneVTValue(m.AssignSfu)
 	r.AssignStandbySfu = protobuf_go_lite.CloneVTValue(m.AssignStandbySfu)
+	r.SetRecording = protobuf_go_lite.ClonePtr(m.SetRecording)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1081,6 +1091,9 @@ func (this *CallChange) EqualVT(that *CallChange) bool {
 		return false
 	}
 	if this.UpdateLegs != that.UpdateLegs {
+		return false
+	}
+	if !protobuf_go_lite.EqualPtr(this.SetRecording, that.SetRecording) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1591,6 +1604,13 @@ func (m *CallChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SetRecording != nil {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.SetRecording)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.UpdateLegs {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.UpdateLegs)
@@ -2159,6 +2179,7 @@ func (m *CallChange) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.UpdateLegs)
+	n += protobuf_go_lite.SizeBoolPtr(2, m.SetRecording)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2801,6 +2822,17 @@ func (m *CallChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.UpdateLegs = bool(v)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetRecording", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			b := bool(v)
+			m.SetRecording = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

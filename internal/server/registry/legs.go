@@ -41,7 +41,7 @@ func (c *Call) BuildStandbyView() *Call {
 // FindDirectPair returns the technician and the expert if only they are present, and may use a direct leg. Otherwise both are nil.
 func (c *Call) FindDirectPair() (field, expert *CallParticipant) {
 	present := slices.DeleteFunc(slices.Clone(c.Participants), func(p *CallParticipant) bool { return !p.IsPresent() })
-	if c.Topology != Topology_TOPOLOGY_AUTO || len(present) != 2 || present[0].Role == present[1].Role ||
+	if c.Topology != Topology_TOPOLOGY_AUTO || c.IsRecording() || len(present) != 2 || present[0].Role == present[1].Role ||
 		!present[0].SwitchesLegs || !present[1].SwitchesLegs {
 		return nil, nil
 	}

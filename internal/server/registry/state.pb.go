@@ -653,6 +653,8 @@ type Call struct {
 	HasOutdatedLegs bool `protobuf:"varint,141,opt,name=has_outdated_legs,json=hasOutdatedLegs,proto3" json:"hasOutdatedLegs,omitempty"`
 	// That of the cluster. The IDs of secondary legs must map to the call's shard.
 	ShardCount uint32 `protobuf:"varint,142,opt,name=shard_count,json=shardCount,proto3" json:"shardCount,omitempty"`
+	// In the order of time. Only the last may lack its stop.
+	RecordingPeriods []*RecordingPeriod `protobuf:"bytes,160,rep,name=recording_periods,json=recordingPeriods,proto3" json:"recordingPeriods,omitempty"`
 }
 
 func (x *Call) Reset() {
@@ -727,6 +729,40 @@ func (x *Call) GetHasOutdatedLegs() bool {
 func (x *Call) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Call) GetRecordingPeriods() []*RecordingPeriod {
+	if x != nil {
+		return x.RecordingPeriods
+	}
+	return nil
+}
+
+type RecordingPeriod struct {
+	unknownFields []byte
+	StartedAtMs   int64 `protobuf:"varint,1,opt,name=started_at_ms,json=startedAtMs,proto3" json:"startedAtMs,omitempty"`
+	// 0 until an operator stops the recording, also after the end of the call.
+	StoppedAtMs int64 `protobuf:"varint,2,opt,name=stopped_at_ms,json=stoppedAtMs,proto3" json:"stoppedAtMs,omitempty"`
+}
+
+func (x *RecordingPeriod) Reset() {
+	*x = RecordingPeriod{}
+}
+
+func (*RecordingPeriod) ProtoMessage() {}
+
+func (x *RecordingPeriod) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *RecordingPeriod) GetStoppedAtMs() int64 {
+	if x != nil {
+		return x.StoppedAtMs
 	}
 	return 0
 }
@@ -1686,6 +1722,7 @@ func (m *Call) CloneVT() *Call {
 	r.Participants = protobuf_go_lite.CloneVTSlice(m.Participants)
 	r.Sfu = protobuf_go_lite.CloneVTValue(m.Sfu)
 	r.StandbySfu = protobuf_go_lite.CloneVTValue(m.StandbySfu)
+	r.RecordingPeriods = protobuf_go_lite.CloneVTSlice(m.RecordingPeriods)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1693,6 +1730,23 @@ func (m *Call) CloneVT() *Call {
 }
 
 func (m *Call) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RecordingPeriod) CloneVT() *RecordingPeriod {
+	if m == nil {
+		return (*RecordingPeriod)(nil)
+	}
+	r := new(RecordingPeriod)
+	r.StartedAtMs = m.StartedAtMs
+	r.StoppedAtMs = m.StoppedAtMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RecordingPeriod) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2203,11 +2257,36 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.ShardCount != that.ShardCount {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.RecordingPeriods, that.RecordingPeriods, func() *RecordingPeriod { return &RecordingPeriod{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Call) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Call)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RecordingPeriod) EqualVT(that *RecordingPeriod) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartedAtMs != that.StartedAtMs {
+		return false
+	}
+	if this.StoppedAtMs != that.StoppedAtMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RecordingPeriod) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*RecordingPeriod)
 	if !ok {
 		return false
 	}
@@ -3224,6 +3303,20 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.RecordingPeriods) > 0 {
+		for iNdEx := len(m.RecordingPeriods) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RecordingPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.ShardCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ShardCount))
 		i--
@@ -3296,6 +3389,48 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Id)
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RecordingPeriod) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RecordingPeriod) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecordingPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StoppedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StoppedAtMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StartedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartedAtMs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4337,6 +4472,22 @@ func (m *Call) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasOutdatedLegs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ShardCount)
+	for _, e := range m.RecordingPeriods {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RecordingPeriod) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartedAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoppedAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5535,6 +5686,79 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ShardCount = 0
 			m.ShardCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordingPeriods", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RecordingPeriods = append(m.RecordingPeriods, &RecordingPeriod{})
+			if err := m.RecordingPeriods[len(m.RecordingPeriods)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RecordingPeriod) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RecordingPeriod: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RecordingPeriod: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAtMs", wireType)
+			}
+			m.StartedAtMs = 0
+			m.StartedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedAtMs", wireType)
+			}
+			m.StoppedAtMs = 0
+			m.StoppedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -31,7 +31,7 @@ func (m *mutation) awaitsUploads() bool {
 	if m.session.SfuRole == wire.Role_NO_ROLE {
 		return false
 	}
-	return m.session.GetPeer(m.session.SfuRole.Other()).GetIntent().GetFinishesUploads() ||
+	return m.session.GetPeer(m.session.SfuRole.Other()).GetIntent().GetFinishesUploads() || m.mayHoldRecording() ||
 		slices.ContainsFunc(m.loadTransferIndex().unfinished, m.session.isUpload)
 }
 

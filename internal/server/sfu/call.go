@@ -10,6 +10,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/message"
 	"github.com/galewright/galewright/internal/peer/engine/track"
+	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/sfu/control"
 	"github.com/galewright/galewright/internal/server/sfu/forwarding"
@@ -42,6 +43,7 @@ type call struct {
 	// uploadingLegs holds those of participants who have left.
 	uploadingLegs []*leg
 	files         callFiles
+	recording     callRecording
 	// finishedSessions holds the IDs of the sessions that need no leg any more.
 	finishedSessions map[string]bool
 	source           forwarding.Source
@@ -57,7 +59,7 @@ func newCall(server *Server, record *registry.Call) *call {
 		server: server, sequence: record.Sfu.Sequence, logger: server.config.Logger.With("call", record.Id),
 		record: record, finishedSessions: map[string]bool{},
 	}
-	c.files = newCallFiles(c, record)
+	c.files, c.recording = newCallFiles(c, record), callRecording{call: c}
 	return c
 }
 
@@ -66,6 +68,7 @@ func (c *call) handleAssignment(assignment *control.Assignment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.record = assignment.Call
+	c.recording.handleRecordLocked()
 	for index, participant := range c.record.Participants {
 		l := c.findLegLocked(participant.SessionId)
 		switch token := assignment.Tokens[index]; {
@@ -159,13 +162,14 @@ func (c *call) close() {
 func (c *call) isEmpty() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.legs)+len(c.uploadingLegs) == 0
+	return len(c.legs)+len(c.uploadingLegs) == 0 && c.recording.isStoredLocked()
 }
 
 // synchronize passes the state of each leg to the others, and sends what has waited.
 func (c *call) synchronize() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	defer c.recording.advanceLocked()
 	if c.hasMoved {
 		return
 	}
@@ -181,6 +185,7 @@ func (c *call) synchronize() {
 	}
 	c.pauseUploadingLegsLocked()
 	participants := c.listParticipantsLocked(now)
+	members = c.recording.appendMemberLocked(now, members)
 	c.tracks.Update(now, members)
 	for index, l := range c.legs {
 		input, needsAdvance := forwarding.DeriveInput(now, members, index, &c.source), false
@@ -228,6 +233,7 @@ func (c *call) forwardFrame(publisher *leg, frame wire.Frame) {
 	if !slices.Contains(c.legs, publisher) {
 		return
 	}
+	c.recording.addFrameLocked(publisher, frame)
 	publisher.session.ReadLeg(func(now time.Duration, end *engine.Leg) {
 		if frame.Track != wire.CameraTrack {
 			c.tracks.AddFrame(now, publisher.participant.Id, end, frame)
@@ -276,6 +282,7 @@ func (c *call) forwardAudio(sender *leg, packet wire.AudioPacket) {
 	if !slices.Contains(c.legs, sender) {
 		return
 	}
+	c.recording.addSpeechLocked(sender, packet)
 	var now time.Duration
 	sender.session.ReadLeg(func(instant time.Duration, end *engine.Leg) {
 		sender.speaker.HandlePacket(instant, packet)
@@ -293,7 +300,8 @@ func (c *call) forwardMessage(sender *leg, message wire.Message) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	message.Sender = sender.participant.Id
-	if message.Topic == roster.Topic || slices.Contains(c.uploadingLegs, sender) || !c.duplicates.AdmitMessage(message) {
+	if message.Topic == roster.Topic || message.Topic == recording.Topic ||
+		slices.Contains(c.uploadingLegs, sender) || !c.duplicates.AdmitMessage(message) {
 		return
 	}
 	// A message can wait in the callback queue of a leg that has been removed, together with its latest values.
@@ -301,6 +309,7 @@ func (c *call) forwardMessage(sender *leg, message wire.Message) {
 		return
 	}
 	c.history.AddMessage(message)
+	c.recording.addMessageLocked(message)
 	for _, l := range c.legs {
 		if l != sender {
 			c.server.droppedMessageCount.Add(uint64(l.messages.AddMessage(message)))

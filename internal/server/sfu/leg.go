@@ -38,7 +38,8 @@ type leg struct {
 	listener forwarding.Listener
 	messages forwarding.MessageQueue
 
-	deliveries deliveryState
+	deliveries      deliveryState
+	recordingStatus sentStatus
 	// hasUploads is true while uploadMemory counts the leg.
 	hasUploads bool
 	// roster was sent at rosterSentAt, to the instance rosterInstance.
@@ -49,7 +50,7 @@ type leg struct {
 
 func (l *leg) connect() (err error) {
 	server := l.call.server
-	l.deliveries = deliveryState{}
+	l.deliveries, l.recordingStatus = deliveryState{}, sentStatus{}
 	l.session, err = server.driver.StartLeg(native.Config{
 		IsSFU: true, URLs: server.listNodeURLs(), Store: l.buildStore(), OpenSource: l.openDelivery,
 		Token:             func(context.Context) (string, error) { return *l.token.Load(), nil },

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewright/galewright/internal/server/catalog"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication"
 	sfupool "github.com/galewright/galewright/internal/server/sfu/pool"
@@ -37,6 +38,9 @@ func (n *Node) GetSFUPool() *sfupool.Pool { return n.sfus }
 
 // ChangeCall commits change, and returns the call after it. It chooses the session IDs of new participants.
 func (n *Node) ChangeCall(ctx context.Context, change *registry.CallChange) (*CallDetail, error) {
+	if change.GetSetRecording() && (n.config.SFUListener == nil || n.files.GetStorageID() == catalog.NoStorageID) {
+		return nil, fmt.Errorf("%w: a recording needs an SFU and storage, and this deployment lacks one of them", ErrCallRefused)
+	}
 	switch {
 	case change.Create == nil || change.Create.Topology == registry.Topology_TOPOLOGY_DIRECT:
 	case n.config.SFUListener == nil && change.Create.Topology == registry.Topology_TOPOLOGY_AUTO:

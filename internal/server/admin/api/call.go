@@ -33,6 +33,9 @@ type CallRecord struct {
 	SFU               string        `json:"sfu,omitempty"`
 	StandbySFU        string        `json:"standby_sfu,omitempty"`
 	Participants      []Participant `json:"participants"`
+	// Recording is true while the call is recorded, and HasRecording once it has been.
+	Recording    bool `json:"recording"`
+	HasRecording bool `json:"has_recording"`
 }
 
 // Participant is one person of a call. Status and Reason are those of their session.
@@ -71,6 +74,7 @@ type CreateCallRequest struct {
 	Topology             string           `json:"topology,omitempty"`
 	Region               string           `json:"region,omitempty"`
 	Participants         []NewParticipant `json:"participants"`
+	Recording            bool             `json:"recording,omitempty"`
 	TokenLifetimeSeconds *int64           `json:"token_lifetime_seconds,omitempty"`
 }
 

@@ -154,6 +154,7 @@ paths:
                 id: {$ref: "#/components/schemas/CallID"}
                 topology: {$ref: "#/components/schemas/Topology"}
                 region: {type: string, description: The preferred region of the SFU. By default the nearest to the technician}
+                recording: {type: boolean, default: false, description: "Record from the start. The topology then defaults to sfu"}
                 participants: {type: array, minItems: 1, maxItems: 8, items: {$ref: "#/components/schemas/NewParticipant"}}
                 token_lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
       responses:
@@ -245,6 +246,23 @@ paths:
       summary: Delete a stored file
       responses:
         "200": {$ref: "#/components/responses/FileDeletion"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}/recording/start:
+    parameters: [{$ref: "#/components/parameters/CallID"}]
+    post:
+      operationId: startRecording
+      summary: Start recording the call, unless it is being recorded
+      description: A direct call, an ended call, a 65th start and a deployment without SFUs or storage give 409.
+      responses:
+        "200": {$ref: "#/components/responses/Call"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}/recording/stop:
+    parameters: [{$ref: "#/components/parameters/CallID"}]
+    post:
+      operationId: stopRecording
+      summary: Stop recording the call. An ended call gives 409
+      responses:
+        "200": {$ref: "#/components/responses/Call"}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
@@ -817,12 +835,14 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
     CallRecord:
       type: object
-      required: [id, topology, end_to_end_encrypted, ended, created_at, participants]
+      required: [id, topology, end_to_end_encrypted, ended, created_at, participants, recording, has_recording]
       properties:
         id: {$ref: "#/components/schemas/CallID"}
         topology: {$ref: "#/components/schemas/Topology"}
         end_to_end_encrypted: {type: boolean, description: "Whether the video, speech and messages are at present. The files are only with the topology direct"}
         ended: {type: boolean, description: Whether every participant has left}
+        recording: {type: boolean, description: Whether the call is being recorded}
+        has_recording: {type: boolean, description: Whether a recording has ever been started}
         created_at: {type: string, format: date-time}
         region: {type: string}
         sfu: {type: string, description: "The ID of the SFU, once a participant has joined"}

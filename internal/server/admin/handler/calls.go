@@ -25,12 +25,18 @@ func (h *Handler) createCall(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if body.Recording {
+		body.Topology = cmp.Or(body.Topology, "sfu")
+	}
 	topology := registry.Topology(registry.Topology_value["TOPOLOGY_"+strings.ToUpper(cmp.Or(body.Topology, "direct"))])
 	if topology == registry.Topology_NO_TOPOLOGY || len(body.Participants) == 0 {
 		return nil, api.NewError(api.CodeInvalidArgument, "the topology is %q with %d participants, expected direct or sfu, or auto for both, with at least one",
 			body.Topology, len(body.Participants))
 	}
 	change := &registry.CallChange{CallId: body.ID, Create: &registry.Call{Topology: topology}}
+	if body.Recording {
+		change.SetRecording = new(true)
+	}
 	if body.Region != "" {
 		if change.Create.Region, err = wire.ParseRegion(body.Region); err != nil {
 			return nil, api.NewError(api.CodeInvalidArgument, "the region is %q, %v", body.Region, err)
@@ -141,6 +147,15 @@ func (h *Handler) endCall(request *http.Request) (any, error) {
 	return convertCall(detail), nil
 }
 
+func (h *Handler) setRecording(request *http.Request) (any, error) {
+	isRecording := strings.HasSuffix(request.Pattern, "/start")
+	detail, err := h.changeCall(request.Context(), &registry.CallChange{CallId: request.PathValue("id"), SetRecording: &isRecording})
+	if err != nil {
+		return nil, err
+	}
+	return convertCall(detail), nil
+}
+
 func (h *Handler) inspectCall(request *http.Request) (any, error) {
 	if err := api.ValidateID("call", request.PathValue("id"), api.MaxCallIDBytes); err != nil {
 		return nil, err
@@ -170,6 +185,7 @@ func convertCall(detail *signaling.CallDetail) api.CallRecord {
 		CreatedAt:         convertTime(call.CreatedAtMs),
 		Region:            call.Region, SFU: call.Sfu.GetSfuId(), StandbySFU: call.StandbySfu.GetSfuId(),
 		Participants: mapSlice(call.Participants, api.ConvertParticipant),
+		Recording:    call.IsRecording(), HasRecording: len(call.RecordingPeriods) > 0,
 	}
 	for index, session := range detail.Sessions {
 		converted.Participants[index].Status, converted.Participants[index].Reason = api.FormatEnum(session.Status), api.FormatEnum(session.Reason)

@@ -72,6 +72,8 @@ var routes = map[string]operation{
 	"DELETE /v1/calls/{id}/files":          (*Handler).delegateToFiles,
 	"GET /v1/calls/{id}/files/{file}":      (*Handler).delegateToFiles,
 	"DELETE /v1/calls/{id}/files/{file}":   (*Handler).delegateToFiles,
+	"POST /v1/calls/{id}/recording/start":  (*Handler).setRecording,
+	"POST /v1/calls/{id}/recording/stop":   (*Handler).setRecording,
 	"GET /v1/freezes":                      (*Handler).summarizeFreezes,
 	"GET /v1/cluster":                      (*Handler).inspectCluster,
 	"GET /v1/cluster/history":              (*Handler).listSamples,

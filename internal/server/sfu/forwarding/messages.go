@@ -94,6 +94,12 @@ func (h *History) BuildQueue(participantID string) (queue MessageQueue) {
 // pageChatID matches the start of a chat message of the call page.
 var pageChatID = regexp.MustCompile(`^[0-9a-f-]{36}(/[0-9a-f-]{36})? `)
 
+// SplitChatMessage returns the ID that the call page puts before its text, or "", and the text.
+func SplitChatMessage(payload []byte) (id, text string) {
+	prefix := pageChatID.Find(payload)
+	return string(prefix), string(payload[len(prefix):])
+}
+
 // ConvertForLegacyDevice returns message as a device without wire.FeatureGroupCalls can
 // parse it. The call page of such a release shows the sender's name as part of a chat message.
 func ConvertForLegacyDevice(message wire.Message, senderName string) wire.Message {

@@ -1,0 +1,60 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/galewright/galewright/internal/wire"
+)
+
+// maxRecordingPeriodCount limits the starts of one call's recording.
+const maxRecordingPeriodCount = 64
+
+// GetRecordingSequence returns the number of starts and stops.
+func (c *Call) GetRecordingSequence() uint32 {
+	count := len(c.RecordingPeriods)
+	if count > 0 && c.RecordingPeriods[count-1].StoppedAtMs == 0 {
+		return uint32(2*count - 1)
+	}
+	return uint32(2 * count)
+}
+
+// IsRecording reports whether the recording has been started, and neither it nor the call has ended.
+func (c *Call) IsRecording() bool { return c.GetRecordingSequence()%2 == 1 && !c.HasEnded() }
+
+// setRecording modifies c.
+func (c *Call) setRecording(isRecording bool, timeMs int64) error {
+	switch count := len(c.RecordingPeriods); {
+	case isRecording == c.IsRecording():
+	case !isRecording:
+		c.RecordingPeriods[count-1].StoppedAtMs = max(timeMs, 1)
+	case c.Topology == Topology_TOPOLOGY_DIRECT:
+		return errors.New(`a direct call is encrypted end to end, so it cannot be recorded; create it with the topology "sfu" or "auto"`)
+	case count == maxRecordingPeriodCount:
+		return fmt.Errorf("the recording of the call has been started %d times, which is the limit", count)
+	default:
+		c.RecordingPeriods = append(c.RecordingPeriods, &RecordingPeriod{StartedAtMs: timeMs})
+	}
+	return nil
+}
+
+func (r *Registry) changeRecording(call *Call, isRecording bool, timeMs int64) Result {
+	next := call.CloneVT()
+	if err := next.setRecording(isRecording, timeMs); err != nil {
+		return rejectAsStale(err.Error())
+	}
+	if !next.EqualVT(call) {
+		r.updateCall(call.Id).RecordingPeriods = next.RecordingPeriods
+	}
+	return applied
+}
+
+// mayHoldRecording reports whether the session's device may have parts of the recording that it has yet to offer.
+// Such a device ends the session itself, once it has learned of its departure and has uploaded them.
+func (m *mutation) mayHoldRecording() bool {
+	call := m.registry.calls[m.session.CallId]
+	return len(call.GetRecordingPeriods()) > 0 && slices.ContainsFunc(call.Participants, func(p *CallParticipant) bool {
+		return p.SessionId == m.session.Id && p.Role == wire.Role_FIELD && p.SwitchesLegs
+	})
+}

@@ -1,0 +1,226 @@
+package sfu
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/track"
+	"github.com/galewright/galewright/internal/peer/recording"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/sfu/forwarding"
+	"github.com/galewright/galewright/internal/server/sfu/recorder"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// segmentWriteTimeout bounds one attempt, and so the delay of a shutdown.
+	segmentWriteTimeout = 15 * time.Second
+	// backlogTimeout is how long the segments of a call without legs wait for the storage.
+	backlogTimeout = 10 * time.Minute
+)
+
+// callRecording feeds a call's recorder, stores its segments, and tells the devices. The call's mutex protects its fields.
+type callRecording struct {
+	call *call
+	// recorder is nil unless the call's recording has been started.
+	recorder *recorder.Recorder
+	// writerID tells the segments from those of every other assignment, so no write of a replaced SFU changes an object.
+	writerID string
+	// describedVersion is that of the newest call record in a segment, and describedTracks holds the tracks that have an event.
+	describedVersion uint64
+	describedTracks  map[wire.TrackID]bool
+	// isWriting is true while a write runs. The next may start at retryAt, which is 0 unless the last has failed.
+	isWriting bool
+	retryAt   time.Duration
+	// servedAt is the newest time at which the call had a leg.
+	servedAt time.Duration
+}
+
+// sentStatus is the newest recording.Status of one leg.
+type sentStatus struct {
+	instance uint64
+	sequence uint32
+	sentAt   time.Duration
+}
+
+func getUnixTime() time.Duration { return time.Duration(time.Now().UnixMicro()) * time.Microsecond }
+
+func (r *callRecording) isRunningLocked() bool {
+	return r.recorder != nil && r.call.record.IsRecording()
+}
+
+// handleRecordLocked follows each version of the call.
+func (r *callRecording) handleRecordLocked() {
+	c := r.call
+	if r.recorder == nil && len(c.record.RecordingPeriods) > 0 && c.server.storage.catalog != nil {
+		r.recorder, r.writerID, r.describedTracks = &recorder.Recorder{}, rand.Text(), map[wire.TrackID]bool{}
+	}
+	if r.recorder != nil && !c.record.IsRecording() {
+		r.recorder.InterruptStreams()
+	}
+}
+
+func describeCall(record *registry.Call) *recording.CallEvent {
+	event := &recording.CallEvent{Version: record.Version}
+	for _, period := range record.RecordingPeriods {
+		event.Periods = append(event.Periods, recording.Period{StartedAtMs: period.StartedAtMs, StoppedAtMs: period.StoppedAtMs})
+	}
+	for _, p := range record.Participants {
+		event.Participants = append(event.Participants, recording.Participant{
+			ID: p.Id, Name: p.Name, Role: strings.ToLower(p.Role.String()), JoinedAtMs: p.JoinedAtMs, LeftAtMs: p.LeftAtMs,
+		})
+	}
+	return event
+}
+
+// appendMemberLocked adds the recording to the viewers while it runs.
+func (r *callRecording) appendMemberLocked(now time.Duration, members []forwarding.Member) []forwarding.Member {
+	if !r.isRunningLocked() {
+		return members
+	}
+	return append(members, forwarding.BuildRecorderMember(now, members))
+}
+
+func identifySender(l *leg, capturedAt time.Duration) (sender recorder.Sender) {
+	l.session.ReadLeg(func(now time.Duration, end *engine.Leg) {
+		read := end.ReadDeviceClock(now, capturedAt)
+		sender.Source = recording.Source{Instance: read.Instance, ClockOrigin: getUnixTime() - now + read.Origin, ParticipantID: l.participant.Id}
+		sender.IsClockMeasured = read.IsMeasured
+	})
+	return sender
+}
+
+func (r *callRecording) addFrameLocked(publisher *leg, frame wire.Frame) {
+	if !r.isRunningLocked() {
+		return
+	}
+	now, source := getUnixTime(), publisher.state.Source
+	if published := track.FindLegTrack(publisher.state.Tracks.Published, frame.Track); published != nil {
+		if source = published.Source; !r.describedTracks[frame.Track] {
+			event := recording.Event{Track: &recording.TrackEvent{ID: frame.Track, Label: published.Label}}
+			r.describedTracks[frame.Track] = r.recorder.AddEvent(now, publisher.participant.Id, event)
+		}
+	}
+	if !r.recorder.AddFrame(now, identifySender(publisher, frame.CapturedAt), frame, source.FrameInterval) {
+		return
+	}
+	if frame.Track == wire.CameraTrack {
+		publisher.session.UpdateLeg(func(_ time.Duration, end *engine.Leg) { end.RequestKeyframe() })
+		r.call.server.keyframeRequestCount.Add(1)
+	} else {
+		r.call.requestTrackKeyframeLocked(track.Description{ID: frame.Track, Publisher: publisher.participant.Id})
+	}
+}
+
+func (r *callRecording) addSpeechLocked(sender *leg, packet wire.AudioPacket) {
+	if r.isRunningLocked() {
+		r.recorder.AddSpeech(getUnixTime(), identifySender(sender, packet.CapturedAt), packet)
+	}
+}
+
+func (r *callRecording) addMessageLocked(message wire.Message) {
+	if !r.isRunningLocked() || message.Topic != forwarding.ChatTopic || message.LatestValue {
+		return
+	}
+	id, text := forwarding.SplitChatMessage(message.Payload)
+	if message.ID != 0 {
+		id = cmp.Or(id, strconv.FormatUint(message.ID, 10))
+	}
+	r.recorder.AddEvent(getUnixTime(), message.Sender, recording.Event{Chat: &recording.ChatEvent{ID: id, Text: text}})
+}
+
+// listSpansLocked leaves the pauses and mutes to the primary SFU.
+func (r *callRecording) listSpansLocked() (spans []recorder.Span) {
+	if !r.isRunningLocked() || r.call.isStandby || r.call.hasMoved {
+		return nil
+	}
+	var members []forwarding.Member
+	for _, l := range r.call.legs {
+		if members = append(members, l.describeLocked()); l.state.IsMuted && !l.state.IsAbsent {
+			spans = append(spans, recorder.Span{Kind: recording.KindMute, ParticipantID: l.participant.Id})
+		}
+		if l.state.IsVideoPaused && !l.state.IsAbsent {
+			spans = append(spans, recorder.Span{Kind: recording.KindPause, ParticipantID: l.participant.Id})
+		}
+	}
+	if forwarding.AreExpertsPaused(members) {
+		spans = append(spans, recorder.Span{Kind: recording.KindPause})
+	}
+	return spans
+}
+
+// advanceLocked follows each synchronization.
+func (r *callRecording) advanceLocked() {
+	if r.recorder == nil {
+		return
+	}
+	c, unixNow, now := r.call, getUnixTime(), r.call.server.driver.Now()
+	if r.describedVersion != c.record.Version && !c.isStandby && r.recorder.AddEvent(unixNow, "", recording.Event{Call: describeCall(c.record)}) {
+		r.describedVersion = c.record.Version
+	}
+	r.recorder.SetSpans(unixNow, r.listSpansLocked())
+	for _, l := range c.listAllLegsLocked() {
+		r.servedAt = now
+		r.sendStatusLocked(now, l)
+	}
+	if r.isWriting || now < r.retryAt {
+		return
+	}
+	if segment := r.recorder.PeekSegment(unixNow, len(c.legs) == 0 || !r.isRunningLocked()); segment != nil {
+		r.isWriting = true
+		c.server.driver.StartTask(func() { r.storeSegment(segment) })
+	}
+}
+
+// storeSegment outlasts the server's context, so that a shutdown stores the last segment.
+func (r *callRecording) storeSegment(segment *recorder.Segment) {
+	c := r.call
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.server.ctx), segmentWriteTimeout)
+	defer cancel()
+	err := c.server.storage.checkAccess()
+	if err == nil {
+		err = c.server.storage.catalog.AddLiveSegment(ctx, c.files.key, r.writerID, segment.Number, segment.Content)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if r.isWriting = false; err == nil {
+		r.recorder.MarkStored()
+		r.retryAt = 0
+		return
+	}
+	now := c.server.driver.Now()
+	if r.retryAt == 0 {
+		c.logger.Warn("the recording waits for the storage", "error", err)
+	}
+	if r.retryAt = now + storageRetryInterval; c.server.ctx.Err() != nil || now-r.servedAt >= backlogTimeout {
+		c.logger.Error("the end of the recording is not stored", "bytes", r.recorder.GetBacklog(), "error", err)
+		r.recorder = nil
+	}
+}
+
+func (r *callRecording) isStoredLocked() bool {
+	return r.recorder == nil || r.recorder.GetBacklog() == 0
+}
+
+// sendStatusLocked sends a change of the flag at once, and the durable intervals in each recorder.SegmentDuration.
+func (r *callRecording) sendStatusLocked(now time.Duration, l *leg) {
+	sent := &l.recordingStatus
+	status := recording.Status{Sequence: r.call.record.GetRecordingSequence(), IsRecording: r.isRunningLocked(), Instance: l.state.Instance}
+	isNews := sent.instance != status.Instance || sent.sequence != status.Sequence
+	if !l.state.Features.Has(wire.FeatureGroupCalls) || !l.state.IsConnected || !isNews && now-sent.sentAt < recorder.SegmentDuration/2 {
+		return
+	}
+	if l.participant.Role.SendsVideo() {
+		r.recorder.FillStatus(getUnixTime(), l.participant.Id, l.state.Use == wire.LegUse_LEG_USE_ACTIVE, &status)
+	}
+	isSettling := status.IsRecording && status.SettledUs > 0 && now-sent.sentAt >= 2*recorder.SegmentDuration
+	if (isNews || isSettling || len(status.Stored) > 0) && l.session.SendMessage(wire.Message{Topic: recording.Topic, Payload: status.Encode()}) == nil {
+		*sent = sentStatus{status.Instance, status.Sequence, now}
+		r.recorder.MarkReported(l.participant.Id)
+	}
+}
