@@ -24,6 +24,7 @@ import { StoredView } from "./stored-view.js";
 import { announceRefusal, waitUntilOpenedByUser, waitUntilVisible, watchRefusals } from "./tab-takeover.js";
 import { showTracks } from "./tracks-view.js";
 import { TransferView } from "./transfer-view.js";
+import { holdWakeLock } from "./wake-lock.js";
 
 const ONLINE_POLL_INTERVAL_MS = 2000;
 const MIN_API_LEVEL = 4;
@@ -73,6 +74,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   await Promise.all([restoreBatches(session), chatLog.restoreEntries().catch(console.warn)]);
   setText("#role", ROLE_NAMES[session.role]);
   watchRefusals(session);
+  holdWakeLock(session);
   void showLimitations(session.role);
   showConnection(session);
   showControls(session);
