@@ -25,6 +25,9 @@ type Status struct {
 	CaptureUnverified bool
 	// Thumbnail is true while the expert's newest picture is a thumbnail, which has little detail. Tell both users, also while Healthy.
 	Thumbnail bool
+	// InBackground is true if the picture is missing, and the field peer has called SetInBackground(true). Tell the expert
+	// that, in place of Reason, which names only the effect. It is set only while Recovering or Degraded.
+	InBackground bool
 	// UsesSFU is true while an SFU carries the call, which is then not encrypted end to end. Tell the user.
 	// With the topology "auto" it changes when a third person joins or leaves, and the files always go to the SFU.
 	UsesSFU bool
@@ -35,11 +38,16 @@ type Status struct {
 // GetStatus returns the current status.
 func (s *Session) GetStatus() Status { return exportStatus(s.driver.GetStatus()) }
 
+// SetInBackground states whether the field peer's application is in the background, where a phone may stop its camera or
+// suspend it. It stops nothing, and only sets Status.InBackground at both peers. It has no effect at an expert.
+func (s *Session) SetInBackground(inBackground bool) { s.driver.SetInBackground(inBackground) }
+
 func exportStatus(status engine.Status) Status {
 	return Status{
 		Status: StatusCode(status.Status), Reason: Reason(status.Reason), Detail: status.Detail, UsesSFU: status.UsesSFU,
 		Path: PathKind(status.Path), Uplink: status.Uplink, FrameAge: status.FrameAge, Thumbnail: status.Thumbnail,
 		AudioReason: Reason(status.AudioReason), AudioDelay: status.AudioDelay, CaptureUnverified: status.CaptureUnverified,
+		InBackground: status.InBackground,
 	}
 }
 

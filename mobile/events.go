@@ -32,6 +32,8 @@ type Status struct {
 	FrameAgeMs, AudioDelayMs     int64
 	CaptureUnverified, Thumbnail bool
 	UsesSFU                      bool
+	// InBackground is true if the picture is missing while the technician's application is in the background.
+	InBackground bool
 }
 
 // Settings are both users' choices. Remote is nil until the other user has made one.
@@ -126,6 +128,7 @@ func convertStatus(status client.Status) *Status {
 		Path: formatOptionalName(status.Path), Uplink: status.Uplink, AudioReason: formatOptionalName(status.AudioReason),
 		FrameAgeMs: status.FrameAge.Milliseconds(), AudioDelayMs: status.AudioDelay.Milliseconds(),
 		CaptureUnverified: status.CaptureUnverified, Thumbnail: status.Thumbnail, UsesSFU: status.UsesSFU,
+		InBackground: status.InBackground,
 	}
 }
 

@@ -47,6 +47,10 @@ func (s *Session) SetMuted(muted bool) error { return s.session.SetMuted(muted) 
 // SetVideoPaused pauses or resumes video.
 func (s *Session) SetVideoPaused(paused bool) error { return s.session.SetVideoPaused(paused) }
 
+// SetInBackground states whether the technician's application is in the background. If the
+// picture then stops, Status.InBackground tells the expert why. It stops nothing, and does not block.
+func (s *Session) SetInBackground(inBackground bool) { s.session.SetInBackground(inBackground) }
+
 // SendMessage queues a message. With latestValue, a newer one of the topic may replace it.
 func (s *Session) SendMessage(topic string, payload []byte, latestValue bool) error {
 	return s.session.SendMessage(client.Message{Topic: topic, Payload: payload, LatestValue: latestValue})

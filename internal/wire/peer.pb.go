@@ -197,6 +197,9 @@ type Heartbeat struct {
 	IsCaptureUnverified bool `protobuf:"varint,40,opt,name=is_capture_unverified,json=isCaptureUnverified,proto3" json:"isCaptureUnverified,omitempty"`
 	// From the field peer: why its camera's pictures are missing or late, if it knows. It is text for users.
 	CameraDetail string `protobuf:"bytes,41,opt,name=camera_detail,json=cameraDetail,proto3" json:"cameraDetail,omitempty"`
+	// From the field peer: its application is in the background, and its camera has stopped or may be about to.
+	// It holds until the next heartbeat, because a suspended application sends none.
+	IsInBackground bool `protobuf:"varint,160,opt,name=is_in_background,json=isInBackground,proto3" json:"isInBackground,omitempty"`
 	// What a node has passed on from another device of the receiver's user.
 	DeviceChoices *DeviceChoices `protobuf:"bytes,30,opt,name=device_choices,json=deviceChoices,proto3" json:"deviceChoices,omitempty"`
 	// For earlier releases: the mute and pause that the instance which the receiver has replaced did not commit.
@@ -352,6 +355,13 @@ func (x *Heartbeat) GetCameraDetail() string {
 		return x.CameraDetail
 	}
 	return ""
+}
+
+func (x *Heartbeat) GetIsInBackground() bool {
+	if x != nil {
+		return x.IsInBackground
+	}
+	return false
 }
 
 func (x *Heartbeat) GetDeviceChoices() *DeviceChoices {
@@ -718,6 +728,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Uplink = m.Uplink
 	r.IsCaptureUnverified = m.IsCaptureUnverified
 	r.CameraDetail = m.CameraDetail
+	r.IsInBackground = m.IsInBackground
 	r.RequiresThumbnail = m.RequiresThumbnail
 	r.LegUse = m.LegUse
 	r.Intent = protobuf_go_lite.CloneVTValue(m.Intent)
@@ -990,6 +1001,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.LegUse != that.LegUse {
+		return false
+	}
+	if this.IsInBackground != that.IsInBackground {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1322,6 +1336,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsInBackground {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsInBackground)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LegUse != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LegUse))
@@ -1950,6 +1971,7 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LegUse)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsInBackground)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2540,6 +2562,16 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInBackground", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsInBackground = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

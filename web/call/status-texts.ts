@@ -16,6 +16,8 @@ export const STATUS_NAMES: Record<Status["status"], string> = {
 const NEW_LINK = "Ask for a new link.";
 const RECONNECTING = "Reconnecting automatically. Keep this page open.";
 const BETTER_SIGNAL = "If this lasts, move to a better signal or press Check network.";
+const IN_BACKGROUND =
+  "The technician's app is in the background, or their screen is locked. The picture returns when they open the app.";
 export const STORAGE_FULL =
   "This browser's storage is full, so files are waiting. Delete files kept here, or free space on this device.";
 
@@ -64,8 +66,12 @@ function getPermissionAdvice(state: DeviceState): string {
   return state === "opening" ? "It has not started yet. If the browser asks, allow this page to use it." : "";
 }
 
-export function describeReason({ status, reason, detail, usesSfu }: Status, context: CallContext): string {
+export function describeReason(
+  { status, reason, detail, usesSfu, inBackground }: Status,
+  context: CallContext,
+): string {
   const isField = context.role === "field";
+  if (inBackground && !isField) return IN_BACKGROUND;
   const other = getOtherName(context.role);
   const reconnecting = status === "degraded" ? `${RECONNECTING} ${BETTER_SIGNAL}` : RECONNECTING;
   const camera = isField ? "Your camera" : "The technician's camera";
@@ -168,13 +174,15 @@ export function describeCapture({ status, captureUnverified, thumbnail }: Status
     : "";
 }
 
-export function describeSound({ status, reason, audioReason, audioDelay, usesSfu }: Status, role: Role): string {
+export function describeSound(current: Status, role: Role): string {
+  const { status, reason, audioReason, audioDelay, usesSfu, inBackground } = current;
   const other = usesSfu ? "others" : getOtherName(role);
   const delay = audioDelay === null ? "" : ` ${Math.max(Math.round(audioDelay / 1000), 1)} s`;
   const late = `You hear the ${other}${delay} late. Confirm an instruction before you act on it.`;
   const dropped = `Some of what the ${other} said was lost. Ask them to repeat it.`;
   if (audioReason === null || status === "ended") return "";
   if (audioReason === "audio_stalled") {
+    if (inBackground) return "The sound has stopped too.";
     return reason === audioReason ? "" : "The sound has stopped. Check both microphones.";
   }
   return audioReason === "audio_late" ? late : audioDelay === null ? dropped : `${dropped} ${late}`;

@@ -77,6 +77,11 @@ export interface Status {
   /** The expert's newest picture is a thumbnail, which has little detail. Tell both users, also while healthy. */
   thumbnail: boolean;
   /**
+   * The picture is missing, and the technician's app is in the background or their page is hidden. Tell the expert that,
+   * in place of `reason`, which names only the effect. It is set only while "recovering" or "degraded".
+   */
+  inBackground: boolean;
+  /**
    * True while an SFU carries the call, which is then not encrypted end to end. Tell the user. With the topology
    * "auto" it can change in a call, and the files always go to the SFU.
    */

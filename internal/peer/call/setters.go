@@ -115,6 +115,11 @@ func (d *Device) SetCameraError(id wire.TrackID, text string) {
 	d.setOnEveryLeg(d.now, setterKey{"camera", id}, func(_ time.Duration, e *engine.Engine) { e.SetCameraError(id, text) })
 }
 
+// SetInBackground is that of every engine.
+func (d *Device) SetInBackground(now time.Duration, isInBackground bool) {
+	d.setOnEveryLeg(now, setterKey{name: "background"}, func(now time.Duration, e *engine.Engine) { e.SetInBackground(now, isInBackground) })
+}
+
 // SetPlayerStalled is that of every engine.
 func (d *Device) SetPlayerStalled(id wire.TrackID, isStalled bool) {
 	d.setOnEveryLeg(d.now, setterKey{"player", id}, func(_ time.Duration, e *engine.Engine) { e.SetPlayerStalled(id, isStalled) })

@@ -119,6 +119,7 @@ func (e *Engine) describeStatus(code wire.Status, reason wire.Reason, picture tr
 		described.AudioReason, described.AudioDelay = e.findAudioReason(), e.playout.GetExcessiveDelay(e.now)
 		isEnabled := e.intents.IsVideoEnabled()
 		described.CaptureUnverified, described.Thumbnail = isEnabled && picture.IsCaptureUnverified(), isEnabled && picture.ShowsThumbnail()
+		described.InBackground = described.IsPictureMissing() && picture.IsInBackground(e.now)
 	}
 	switch {
 	case code == wire.Status_ENDED:

@@ -122,6 +122,13 @@ func (e *Engine) SetCameraError(id wire.TrackID, text string) {
 	}
 }
 
+// SetInBackground is track.Send.SetInBackground of the field peer's camera. It has no effect at an expert.
+func (e *Engine) SetInBackground(now time.Duration, isInBackground bool) {
+	if sent := e.tracks.FindSend(wire.CameraTrack); sent != nil {
+		sent.SetInBackground(now, isInBackground)
+	}
+}
+
 func publishTracks(e *Engine) {
 	if statuses := e.tracks.TakeStatuses(e.now, e.lifecycle != running); statuses != nil && e.config.TracksChanged != nil {
 		e.config.TracksChanged(statuses)

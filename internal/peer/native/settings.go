@@ -47,6 +47,11 @@ func (s *Session) SetMeteredFilesAllowed(allowed bool) {
 	s.handleEvent(func(time.Duration) { s.engine.SetMeteredFilesAllowed(allowed) })
 }
 
+// SetInBackground states whether the application is in the background.
+func (s *Session) SetInBackground(isInBackground bool) {
+	s.handleEvent(func(now time.Duration) { s.engine.SetInBackground(now, isInBackground) })
+}
+
 func (s *Session) applyAction(action *wire.Action) error {
 	return s.changeDurably(func(now time.Duration) error {
 		if action.Value && (action.Setting == wire.Setting_MUTE || action.Setting == wire.Setting_PAUSE_VIDEO) {

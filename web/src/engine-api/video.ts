@@ -41,6 +41,7 @@ export interface VideoInputs {
   announceAv1(): void;
   setPlayerStalled(isStalled: boolean, trackId: number): void;
   setStillContent(isStill: boolean, trackId: number): void;
+  setInBackground(isInBackground: boolean): void;
   /** Returns `Statistics.estimate`, at less cost than `getStatistics`. */
   getEstimate(): number;
   /** Returns the ID of the track. */

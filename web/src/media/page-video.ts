@@ -21,6 +21,8 @@ export class PageVideo {
   private isMuted: boolean = false;
   private isPaused: boolean = false;
   private isClosed: boolean = false;
+  /** A phone stops the camera of a hidden page, or suspends the page. */
+  private readonly reportVisibility = (): void => void this.worker.setInBackground(document.hidden);
 
   constructor(
     private readonly worker: Remote<WorkerVideo>,
@@ -59,6 +61,8 @@ export class PageVideo {
   handleEngineStarted(subscribeToSettings: (listener: (settings: Settings) => void) => void): void {
     // Only Chromium, which alone has this stream, is known to apply the colour space of a decoder's configuration.
     void this.worker.announceDecoders(this.display.writable !== undefined);
+    document.addEventListener("visibilitychange", this.reportVisibility);
+    this.reportVisibility();
     subscribeToSettings(({ local, remote }: Settings): void => {
       this.isMuted = local.muted;
       this.isPaused = local.videoPaused || remote.videoPaused;
@@ -83,6 +87,7 @@ export class PageVideo {
 
   close(): void {
     this.isClosed = true;
+    document.removeEventListener("visibilitychange", this.reportVisibility);
     this.players.close();
     this.tracks.close();
     this.publishTracks(undefined, undefined);

@@ -60,6 +60,10 @@ export class WorkerVideo implements VideoCommands {
     this.enterEngine().setPlayerStalled(isStalled, trackId);
   }
 
+  setInBackground(isInBackground: boolean): void {
+    this.enterEngine().setInBackground(isInBackground);
+  }
+
   repeatPicture(trackId: number): void {
     this.outputs.get(trackId)?.writer.repeatPicture();
   }

@@ -138,6 +138,7 @@ export function buildLocalStatus(status: Status["status"], reason: Status["reaso
     audioDelay: null,
     captureUnverified: false,
     thumbnail: false,
+    inBackground: false,
     usesSfu: false,
   };
 }

@@ -76,6 +76,7 @@ func (p *peer) listMediaMethods() methodTable {
 		"announceColorSpace": func(call) { p.engine.AnnounceFeatures(wire.FeatureColorSpace) },
 		"announceAv1":        func(call) { p.engine.AnnounceFeatures(wire.FeatureAV1) },
 		"setStillContent":    func(c call) { p.engine.SetStillContent(importTrackID(c.arguments[1]), c.arguments[0].Truthy()) },
+		"setInBackground":    func(c call) { p.engine.SetInBackground(c.now, c.arguments[0].Truthy()) },
 		"getEstimate":        func(c call) any { return int64(p.engine.GetStatistics(c.now).Estimate) },
 		"sendAudio": func(c call) {
 			packet := wire.AudioPacket{CapturedAt: getCaptureTime(c), Payload: importBytes(c.arguments[1])}

@@ -45,7 +45,7 @@ func (p *peer) StatusChanged(status engine.Status) {
 		"uplink": status.Uplink, "frameAge": exportMilliseconds(status.FrameAge), "detail": status.Detail,
 		"audioReason": nil, "audioDelay": exportMilliseconds(status.AudioDelay),
 		"captureUnverified": status.CaptureUnverified, "thumbnail": status.Thumbnail,
-		"usesSfu": status.UsesSFU,
+		"usesSfu": status.UsesSFU, "inBackground": status.InBackground,
 	}
 	if status.Path != wire.PathKind_NO_PATH_KIND {
 		exported["path"] = exportEnum(status.Path)

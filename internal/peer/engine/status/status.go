@@ -31,10 +31,23 @@ type Status struct {
 	CaptureUnverified bool
 	// Thumbnail is true while the expert's newest picture is a thumbnail.
 	Thumbnail bool
+	// InBackground is true if the picture is missing, and the field peer's application has said that it is in the background.
+	InBackground bool
 	// UsesSFU is true while an SFU carries the call, which is not encrypted end to end.
 	UsesSFU bool
 	// Detail names the cause, if one is known: what failed on each route, or the server's explanation.
 	Detail string
+}
+
+// IsPictureMissing reports whether s is what a stopped camera or a suspended field peer causes.
+func (s Status) IsPictureMissing() bool {
+	switch s.Reason {
+	case wire.Reason_CAPTURE_STALLED, wire.Reason_CAPTURE_FROZEN, wire.Reason_VIDEO_STALLED,
+		wire.Reason_HEARTBEAT_STALLED, wire.Reason_PUBLISHER_STALLED, wire.Reason_CONNECTION_CLOSED:
+		return s.Status == wire.Status_RECOVERING || s.Status == wire.Status_DEGRADED
+	default:
+		return false
+	}
 }
 
 // Publisher remembers what has been published. The zero value is ready to use.

@@ -86,6 +86,9 @@ func (t *Receive) GetFrameRate(now time.Duration) float64 { return t.sink.GetFra
 // IsCaptureUnverified implements Track.
 func (t *Receive) IsCaptureUnverified() bool { return t.remote.IsCaptureUnverified() }
 
+// IsInBackground implements Track.
+func (t *Receive) IsInBackground(time.Duration) bool { return t.remote.IsInBackground() }
+
 // ShowsThumbnail implements Track.
 func (t *Receive) ShowsThumbnail() bool { return t.sink.ShowsThumbnail() || t.remote.ShowsThumbnail() }
 

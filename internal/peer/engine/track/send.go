@@ -70,6 +70,13 @@ func (t *Send) SetStillContent(isStill bool) { t.source.SetStillContent(isStill)
 // SetCameraError states why the driver has no usable frames, or "" if it has. Both users see it with CAPTURE_STALLED.
 func (t *Send) SetCameraError(text string) { t.source.SetError(text) }
 
+// SetInBackground states whether the application is in the background. The viewer is told at once, before a suspension.
+func (t *Send) SetInBackground(now time.Duration, isInBackground bool) {
+	if t.source.SetInBackground(now, isInBackground) {
+		t.set.session.GetControl().RequestHeartbeat()
+	}
+}
+
 func (t *Send) canSendPicture(capturedAt time.Duration) bool {
 	return t.isSubscribed && t.set.session.IsAdmitted() && t.source.IsPermitted(capturedAt) && !t.set.withholdsVideo()
 }
@@ -228,6 +235,14 @@ func (t *Send) GetFrameRate(now time.Duration) float64 { return t.source.GetFram
 // IsCaptureUnverified implements Track.
 func (t *Send) IsCaptureUnverified() bool { return t.source.IsUnverified() }
 
+// IsInBackground implements Track.
+func (t *Send) IsInBackground(now time.Duration) bool {
+	if t.set.isSFU {
+		return t.leg.input.Source.IsInBackground
+	}
+	return t.source.IsInBackground(now)
+}
+
 // ShowsThumbnail implements Track.
 func (t *Send) ShowsThumbnail() bool { return t.remote.ShowsThumbnail() }
 
@@ -238,7 +253,7 @@ func (t *Send) fillHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) {
 		frameInterval, isUnverified = t.leg.input.Source.FrameInterval, t.leg.input.Source.IsCaptureUnverified
 		heartbeat.ShowsThumbnail = t.leg.sendsThumbnail
 	}
-	heartbeat.VideoFault = t.findLocalFault(now)
+	heartbeat.VideoFault, heartbeat.IsInBackground = t.findLocalFault(now), t.IsInBackground(now)
 	heartbeat.FrameIntervalMs, heartbeat.IsCaptureUnverified = uint32(frameInterval.Milliseconds()), isUnverified
 }
 

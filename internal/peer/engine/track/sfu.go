@@ -25,6 +25,7 @@ type VideoSource struct {
 	Detail              string
 	FrameInterval       time.Duration
 	IsCaptureUnverified bool
+	IsInBackground      bool
 }
 
 // Ends describes the two ends of a track that passes an SFU.
@@ -57,6 +58,7 @@ func (s *state) GetDeviceEnd(now time.Duration) Ends {
 		Source: VideoSource{
 			Fault: s.remote.ExplainVideo(now, wire.Reason_NO_REASON), Detail: s.remote.GetCameraDetail(now),
 			FrameInterval: s.remote.GetFrameInterval(), IsCaptureUnverified: s.remote.IsCaptureUnverified(),
+			IsInBackground: s.remote.IsInBackground(),
 		},
 		ViewedAt: evidence.At, IsViewingSustained: evidence.Sustained && now-evidence.At < evidence.Timeout,
 	}

@@ -51,6 +51,8 @@ type Track interface {
 	GetFrameRate(now time.Duration) float64
 	// IsCaptureUnverified reports whether the camera may hang unnoticed.
 	IsCaptureUnverified() bool
+	// IsInBackground reports whether the publisher's application being in the background would explain missing pictures.
+	IsInBackground(now time.Duration) bool
 	// ShowsThumbnail reports whether the viewer's newest picture is a thumbnail.
 	ShowsThumbnail() bool
 	// GetDeviceEnd and SetOtherEnd are for an SFU.

@@ -26,6 +26,7 @@ type Remote struct {
 	frameInterval, frameAge time.Duration
 	uplink                  string
 	isCaptureUnverified     bool
+	isInBackground          bool
 	showsThumbnail          bool
 	cameraDetail            detailChannel
 }
@@ -39,6 +40,7 @@ func NewRemote(frameRate int) Remote {
 func (r *Remote) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) (health.FrameEvidence, bool) {
 	r.cameraDetail.handleHeartbeat(now, heartbeat, r.fault)
 	r.isCaptureUnverified, r.showsThumbnail = heartbeat.IsCaptureUnverified, heartbeat.ShowsThumbnail
+	r.isInBackground = heartbeat.IsInBackground
 	r.reportedAt, r.fault, r.uplink = now, heartbeat.VideoFault, heartbeat.Uplink
 	r.frameAge = time.Duration(heartbeat.FrameAgeMs) * time.Millisecond
 	if heartbeat.FrameIntervalMs != 0 {
@@ -62,6 +64,9 @@ func (r *Remote) GetUplink() string { return r.uplink }
 
 // IsCaptureUnverified returns the field peer's Source.IsUnverified.
 func (r *Remote) IsCaptureUnverified() bool { return r.isCaptureUnverified }
+
+// IsInBackground returns the field peer's newest Source.IsInBackground, however old that is.
+func (r *Remote) IsInBackground() bool { return r.isInBackground }
 
 // ShowsThumbnail returns the expert's Sink.ShowsThumbnail.
 func (r *Remote) ShowsThumbnail() bool { return r.showsThumbnail }

@@ -47,6 +47,7 @@ type Source struct {
 	errorText  string
 	unusableAt time.Duration
 	detail     detailChannel
+	background backgroundState
 }
 
 // NewSource returns a Source that assumes frameRate until it has measured the real one.
@@ -186,6 +187,8 @@ func (s *Source) ExplainStall(now time.Duration) string {
 	switch {
 	case s.errorText != "":
 		return s.errorText
+	case s.background.isInBackground:
+		return "the app is in the background"
 	case s.pause.getWithheldDuration(now) > 0:
 		return fmt.Sprintf("pictures are withheld for the camera's latency of %v after a pause", s.pause.getLatency())
 	case s.unusableAt > s.outputAt && now-s.unusableAt < health.GetVideoTimeout(health.MaxFrameInterval):
