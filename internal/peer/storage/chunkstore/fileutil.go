@@ -19,21 +19,6 @@ func checkExists(files filesystem.FileSystem, path string) (bool, error) {
 	return err == nil, err
 }
 
-// createDirectoryDurably creates path and its missing parents.
-func createDirectoryDurably(files filesystem.FileSystem, path string) error {
-	parent := filepath.Dir(path)
-	if exists, err := checkExists(files, path); exists || err != nil || parent == path {
-		return err
-	}
-	if err := createDirectoryDurably(files, parent); err != nil {
-		return err
-	}
-	if err := files.MkdirAll(path, 0o777); err != nil {
-		return err
-	}
-	return files.SyncDirectory(parent)
-}
-
 func newFileReader(file io.ReaderAt) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }
 
 // readFileIfExists returns nil if path does not exist.

@@ -92,7 +92,7 @@ func (s *Store) createSessionDirectory(directory string) error {
 	if exists, err := checkExists(s.files, directory); exists || err != nil {
 		return err
 	}
-	if err := createDirectoryDurably(s.files, s.directory); err != nil {
+	if err := filesystem.CreateDirectoryDurably(s.files, s.directory, 0o777); err != nil {
 		return err
 	}
 	first := identity{storeID: rand.Text()}

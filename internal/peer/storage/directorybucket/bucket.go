@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/storage/chunkstore/filesystem"
 	"github.com/galewright/galewright/internal/platform/durablefile"
 )
 
@@ -32,13 +33,16 @@ const (
 type Bucket struct{ root string }
 
 // Open creates directory if it is missing, and deletes what crashed writers have left in it.
-func Open(directory string) (*Bucket, error) {
+func Open(directory string) (*Bucket, error) { return openWith(filesystem.Host{}, directory) }
+
+// openWith creates the directories through files.
+func openWith(files filesystem.FileSystem, directory string) (*Bucket, error) {
 	root, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
 	staging := filepath.Join(root, StagingDirectory)
-	if err := os.MkdirAll(staging, 0o700); err != nil {
+	if err := filesystem.CreateDirectoryDurably(files, staging, 0o700); err != nil {
 		return nil, err
 	}
 	staged, err := os.ReadDir(staging)
