@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewright/galewright/internal/peer/storage/objectstore"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -186,6 +187,19 @@ func (c *Catalog) DeleteFiles(ctx context.Context, files []FileKey) error {
 		}
 		return err
 	})
+}
+
+// DeleteWithheldFiles deletes the verified files of call that have no entry, and returns their number. Its call is that of [Catalog.ListFiles].
+func (c *Catalog) DeleteWithheldFiles(ctx context.Context, call CallKey) (int, error) {
+	keys, err := c.listKeys(ctx, callsPrefix+call.ID+"/")
+	if err != nil {
+		return 0, err
+	}
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		owner, rest, err := parseCallKey(strings.TrimPrefix(key, callsPrefix))
+		return err != nil || call.CreatedAtMs != 0 && owner != call || !strings.HasPrefix(rest, objectstore.WithheldDirectory+"/")
+	})
+	return len(keys), c.bucket.DeleteObjects(ctx, keys)
 }
 
 // runForEach calls request concurrently with each index of files, and ignores [fs.ErrNotExist].

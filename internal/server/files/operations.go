@@ -25,6 +25,7 @@ const (
 // selection is the files that a request names.
 type selection struct {
 	catalog *catalog.Catalog
+	call    catalog.CallKey
 	files   []catalog.FileKey
 }
 
@@ -38,6 +39,7 @@ func (s *Service) selectFiles(ctx context.Context, request *http.Request, call c
 	if err := id.UnmarshalText([]byte(idText)); idText != "" && err != nil {
 		return selected, api.NewError(api.CodeInvalidArgument, "%v", err)
 	}
+	selected.call = call
 	if selected.catalog, err = s.getCatalog(); err != nil {
 		return selected, err
 	}
@@ -65,11 +67,15 @@ func listFiles(ctx context.Context, writer http.ResponseWriter, request *http.Re
 	return nil
 }
 
-func deleteFiles(ctx context.Context, writer http.ResponseWriter, _ *http.Request, selected selection) error {
-	if err := selected.catalog.DeleteFiles(ctx, selected.files); err != nil {
+func deleteFiles(ctx context.Context, writer http.ResponseWriter, request *http.Request, selected selection) error {
+	withheldCount, err := 0, selected.catalog.DeleteFiles(ctx, selected.files)
+	if err == nil && request.PathValue("file") == "" {
+		withheldCount, err = selected.catalog.DeleteWithheldFiles(ctx, selected.call)
+	}
+	if err != nil {
 		return err
 	}
-	api.WriteJSON(writer, http.StatusOK, api.FileDeletion{DeletedCount: len(selected.files)})
+	api.WriteJSON(writer, http.StatusOK, api.FileDeletion{DeletedCount: len(selected.files) + withheldCount})
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/catalogtest"
 	"github.com/galewright/galewright/internal/harness/testsupport"
 	"github.com/galewright/galewright/internal/peer/storage/directorybucket"
+	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/catalog"
 	"github.com/galewright/galewright/internal/server/files"
@@ -55,6 +56,8 @@ func (c *fakeCluster) ListSFUStorageIDs() []string                              
 type fixture struct {
 	fakeCluster
 	handler http.Handler
+	bucket  *directorybucket.Bucket
+	service *files.Service
 	// path is that of the call's file, and earlierPath that of a deleted call with the same ID.
 	path, earlierPath string
 }
@@ -71,7 +74,7 @@ func newFixture(t *testing.T) *fixture {
 	service := files.New(files.Storage{Bucket: bucket}, &f.fakeCluster, slog.New(slog.DiscardHandler))
 	go service.Run(t.Context())
 	testsupport.WaitUntil(t, "the service has read its storage", func() bool { return service.GetStorageID() != "" })
-	f.handler = service.NewParticipantHandler()
+	f.handler, f.bucket, f.service = service.NewParticipantHandler(), bucket, service
 	return f
 }
 
@@ -144,4 +147,27 @@ func TestNodeWithAnotherStorageThanTheSFUsAnswersNothing(t *testing.T) {
 	response := f.sendRequest("GET", "/v1/files", "", authorize(participantToken))
 	require.Equal(t, 503, response.Code)
 	require.Contains(t, response.Body.String(), "most nodes have other")
+}
+
+func TestOnlyTheDeletionOfAllFilesIncludesWithheldOnes(t *testing.T) {
+	f := newFixture(t)
+	withholdFile := func(callID string) string {
+		uploads := catalogtest.NewUploads(f.bucket, catalog.CallKey{ID: callID, CreatedAtMs: 2}, 2)
+		key, err := store.Withhold(catalogtest.WriteFile(t, uploads, 3, "abc"), 1)
+		require.NoError(t, err)
+		return f.bucket.FormatLocation(key)
+	}
+	deleteFiles := func(fileID string) string {
+		request, response := httptest.NewRequest("DELETE", "/", nil), httptest.NewRecorder()
+		request.SetPathValue("id", "survey")
+		request.SetPathValue("file", fileID)
+		f.service.SelectOperatorHandler(request).ServeHTTP(response, request)
+		return response.Body.String()
+	}
+	withheldPath, otherCallsPath := withholdFile("survey"), withholdFile("survey-2")
+	require.JSONEq(t, `{"deleted_count": 1}`, deleteFiles(strings.TrimPrefix(f.path, "/v1/files/")))
+	require.FileExists(t, withheldPath)
+	require.JSONEq(t, `{"deleted_count": 2}`, deleteFiles(""))
+	require.NoFileExists(t, withheldPath)
+	require.FileExists(t, otherCallsPath)
 }

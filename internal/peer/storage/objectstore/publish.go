@@ -13,6 +13,9 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// WithheldDirectory begins the key of each withheld file.
+const WithheldDirectory = "withheld"
+
 // maxKeyNumber limits the search for a free key. Only a session that reuses an ID can find the first one taken.
 const maxKeyNumber = 1000
 
@@ -90,7 +93,7 @@ func (f *file) writeWholeObject(decision recordKind) ([]byte, error) {
 func formatFileKey(decision recordKind, sessionID string, id wire.TransferID, number int, info *wire.FileInfo) string {
 	root, transfer := "files", id.String()
 	if decision == kindWithholding {
-		root = "withheld"
+		root = WithheldDirectory
 	}
 	if number > 1 {
 		transfer += fmt.Sprint(".", number)
