@@ -117,7 +117,7 @@ func (s *Service) findCallOfToken(ctx context.Context, request *http.Request) (k
 	}) {
 		return key, api.NewError(api.CodeForbidden, "the token is not that of a participant of a call, or the call is no longer in the registry")
 	}
-	if session.WasRolledBackAfter(claims.IssuedAt) {
+	if call.WasRolledBackAfter(claims.IssuedAt) {
 		// The restore may have lost a removal.
 		return key, api.NewError(api.CodeUnauthenticated, "the token was issued before the cluster was restored; a newer token is required")
 	}

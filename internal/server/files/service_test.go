@@ -109,16 +109,30 @@ func TestOnlyAParticipantsTokenOpensTheFilesOfTheirCall(t *testing.T) {
 
 // The restore has lost the removal of a participant who had not joined at the backup.
 func TestTokenFromBeforeARestoreOpensNoFile(t *testing.T) {
-	const sessionID = "survey.ben.x"
+	testTokensAfterARestore(t, nil, &registry.Command{SessionId: restoredSessionID, End: wire.Reason_EXPIRED})
+}
+
+// The restore has lost the removal of a participant who had left before the backup.
+func TestTokenOfAnEndedLegFromBeforeARestoreOpensNoFile(t *testing.T) {
+	testTokensAfterARestore(t, &registry.Command{SessionId: restoredSessionID, End: wire.Reason_OPERATOR_ENDED})
+}
+
+const restoredSessionID = "survey.ben.x"
+
+// testTokensAfterARestore restores a backup that follows lastCommand, which may be nil, and then applies laterCommands.
+func testTokensAfterARestore(t *testing.T, lastCommand *registry.Command, laterCommands ...*registry.Command) {
 	f, state, restoredAt := newFixture(t), registry.New(), time.UnixMilli(60_500)
 	applyCommand := func(command *registry.Command) {
 		require.Equal(t, wire.Result_APPLIED, state.Apply(command.Encode()).(registry.Result).Code)
-		f.call, f.session = state.GetCall("survey"), state.GetSession(sessionID)
+		f.call, f.session = state.GetCall("survey"), state.GetSession(restoredSessionID)
 	}
 	applyCommand(&registry.Command{TimeMs: 2, ChangeCall: &registry.CallChange{CallId: "survey", Create: &registry.Call{
-		Topology: registry.Topology_TOPOLOGY_SFU, Participants: []*registry.CallParticipant{{Id: "ben", SessionId: sessionID, Role: wire.Role_EXPERT}},
+		Topology: registry.Topology_TOPOLOGY_SFU, Participants: []*registry.CallParticipant{{Id: "ben", SessionId: restoredSessionID, Role: wire.Role_EXPERT}},
 	}}})
-	for _, command := range []*registry.Command{{MarkRollback: true}, {SessionId: sessionID, End: wire.Reason_EXPIRED}} {
+	if lastCommand != nil {
+		applyCommand(lastCommand)
+	}
+	for _, command := range append([]*registry.Command{{MarkRollback: true}}, laterCommands...) {
 		command.TimeMs = restoredAt.UnixMilli()
 		applyCommand(command)
 		for issuedAtS, expected := range map[int64]int{restoredAt.Unix() - 1: 401, restoredAt.Unix(): 200} {

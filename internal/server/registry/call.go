@@ -285,7 +285,7 @@ func (r *Registry) deleteParticipants(leg *Session) {
 func (r *Registry) skipLostCallVersions(timeMs uint64) {
 	for id := range r.calls {
 		call := r.updateCall(id)
-		call.Version = max(call.Version, timeMs)
+		call.Version, call.RestoredAtMs = max(call.Version, timeMs), max(call.RestoredAtMs, int64(timeMs))
 	}
 }
 

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -48,10 +47,9 @@ func (r *Registry) CheckToken(session *Session, issuedAt, marginS int64) Result 
 	return applied
 }
 
-// WasRolledBackAfter reports whether a rollback of the live session followed issuedAt, also if the session has ended since.
-// Each gap in the versions ends at the Unix time of its rollback, in milliseconds.
-func (s *Session) WasRolledBackAfter(issuedAt time.Time) bool {
-	return slices.ContainsFunc(s.VersionGaps, func(gap *Gap) bool { return issuedAt.Unix() < int64(gap.Last/1000) })
+// WasRolledBackAfter reports whether a rollback of the call followed issuedAt.
+func (c *Call) WasRolledBackAfter(issuedAt time.Time) bool {
+	return c.RestoredAtMs != 0 && issuedAt.Unix() < c.RestoredAtMs/1000
 }
 
 // checkToken accepts a command that is nil.

@@ -380,6 +380,8 @@ type Session struct {
 	Legs *wire.CallLegs `protobuf:"bytes,140,opt,name=legs,proto3" json:"legs,omitempty"`
 	// The session is a standby or direct leg beside the primary ones. Its end is no departure.
 	IsSecondaryLeg bool `protobuf:"varint,141,opt,name=is_secondary_leg,json=isSecondaryLeg,proto3" json:"isSecondaryLeg,omitempty"`
+	// What the completed uploads count toward the participant's quota, in bytes.
+	UsedQuota uint64 `protobuf:"varint,190,opt,name=used_quota,json=usedQuota,proto3" json:"usedQuota,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -633,6 +635,13 @@ func (x *Session) GetIsSecondaryLeg() bool {
 	return false
 }
 
+func (x *Session) GetUsedQuota() uint64 {
+	if x != nil {
+		return x.UsedQuota
+	}
+	return 0
+}
+
 // A set of sessions, from format 5. It ends with its last participant, and is deleted with its last session.
 type Call struct {
 	unknownFields []byte
@@ -655,6 +664,8 @@ type Call struct {
 	ShardCount uint32 `protobuf:"varint,142,opt,name=shard_count,json=shardCount,proto3" json:"shardCount,omitempty"`
 	// In the order of time. Only the last may lack its stop.
 	RecordingPeriods []*RecordingPeriod `protobuf:"bytes,160,rep,name=recording_periods,json=recordingPeriods,proto3" json:"recordingPeriods,omitempty"`
+	// The time of the latest rollback, or 0. No earlier token opens the call's files.
+	RestoredAtMs int64 `protobuf:"varint,190,opt,name=restored_at_ms,json=restoredAtMs,proto3" json:"restoredAtMs,omitempty"`
 }
 
 func (x *Call) Reset() {
@@ -738,6 +749,13 @@ func (x *Call) GetRecordingPeriods() []*RecordingPeriod {
 		return x.RecordingPeriods
 	}
 	return nil
+}
+
+func (x *Call) GetRestoredAtMs() int64 {
+	if x != nil {
+		return x.RestoredAtMs
+	}
+	return 0
 }
 
 type RecordingPeriod struct {
@@ -1682,6 +1700,7 @@ func (m *Session) CloneVT() *Session {
 	r.SfuRole = m.SfuRole
 	r.DepartureReason = m.DepartureReason
 	r.IsSecondaryLeg = m.IsSecondaryLeg
+	r.UsedQuota = m.UsedQuota
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	r.Placements = protobuf_go_lite.CloneVTSlice(m.Placements)
 	r.Field = protobuf_go_lite.CloneVTValue(m.Field)
@@ -1719,6 +1738,7 @@ func (m *Call) CloneVT() *Call {
 	r.CreatedAtMs = m.CreatedAtMs
 	r.HasOutdatedLegs = m.HasOutdatedLegs
 	r.ShardCount = m.ShardCount
+	r.RestoredAtMs = m.RestoredAtMs
 	r.Participants = protobuf_go_lite.CloneVTSlice(m.Participants)
 	r.Sfu = protobuf_go_lite.CloneVTValue(m.Sfu)
 	r.StandbySfu = protobuf_go_lite.CloneVTValue(m.StandbySfu)
@@ -2211,6 +2231,9 @@ func (this *Session) EqualVT(that *Session) bool {
 	if this.IsSecondaryLeg != that.IsSecondaryLeg {
 		return false
 	}
+	if this.UsedQuota != that.UsedQuota {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2258,6 +2281,9 @@ func (this *Call) EqualVT(that *Call) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.RecordingPeriods, that.RecordingPeriods, func() *RecordingPeriod { return &RecordingPeriod{} }) {
+		return false
+	}
+	if this.RestoredAtMs != that.RestoredAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2980,6 +3006,13 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.UsedQuota != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UsedQuota))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsSecondaryLeg {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsSecondaryLeg)
 		i--
@@ -3302,6 +3335,13 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.RestoredAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RestoredAtMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.RecordingPeriods) > 0 {
 		for iNdEx := len(m.RecordingPeriods) - 1; iNdEx >= 0; iNdEx-- {
@@ -4443,6 +4483,7 @@ func (m *Session) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsSecondaryLeg)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.UsedQuota)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4476,6 +4517,7 @@ func (m *Call) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.RestoredAtMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5536,6 +5578,15 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsSecondaryLeg = bool(v)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedQuota", wireType)
+			}
+			m.UsedQuota = 0
+			m.UsedQuota, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5702,6 +5753,15 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredAtMs", wireType)
+			}
+			m.RestoredAtMs = 0
+			m.RestoredAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -32,6 +32,7 @@ func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.Transfe
 			transfer, hasOffer = m.createTransfer(role, change), true
 			unfinishedCount, unfinishedSize = unfinishedCount+1, unfinishedSize+change.Offer.SizeVT()
 			m.enforceSenderLimits(transfer, unfinishedCount, unfinishedSize)
+			m.enforceUploadQuota(transfer)
 		}
 		switch {
 		case transfer == nil || transfer.State.IsTerminal():
@@ -204,6 +205,7 @@ func (m *mutation) setKnownTransferState(transfer *wire.Transfer, state wire.Tra
 		m.recordTransferEvent(EventKind_TRANSFER_FINISHED, transfer)
 	}
 	if state == wire.TransferState_TRANSFER_COMPLETED && m.session.isUpload(transfer) {
+		m.session.UsedQuota += computeUploadCharge(transfer)
 		m.recordTransferEvent(EventKind_FILE_STORED, transfer)
 	}
 }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/galewright/galewright/internal/wire"
@@ -8,6 +9,35 @@ import (
 
 // A file belongs to its call. A participant who leaves an SFU's leg with unfinished uploads counts as
 // having left, and the session ends after the last of them.
+
+const (
+	// uploadQuota bounds the completed and unfinished uploads of one participant. It holds 512 files of the largest size.
+	uploadQuota = 1 << 40
+	// minUploadCharge makes the quota bound the number of files too.
+	minUploadCharge = 16 << 20
+)
+
+func computeUploadCharge(transfer *wire.Transfer) uint64 {
+	return max(transfer.File.GetSize(), minUploadCharge)
+}
+
+// enforceUploadQuota fails created, which is the newest unfinished transfer, if it is an upload beyond uploadQuota.
+func (m *mutation) enforceUploadQuota(created *wire.Transfer) {
+	if !m.session.isUpload(created) || created.State.IsTerminal() {
+		return
+	}
+	charge := m.session.UsedQuota
+	for _, transfer := range m.loadTransferIndex().unfinished {
+		if m.session.isUpload(transfer) {
+			charge += computeUploadCharge(transfer)
+		}
+	}
+	if charge > uploadQuota {
+		m.failTransfer(created, fmt.Sprintf(
+			"the participant is at the limit of %d GiB of stored files, of which each counts as at least %d MiB", uploadQuota>>30, minUploadCharge>>20,
+		))
+	}
+}
 
 // NeedsLeg reports whether an SFU must serve the participant's session.
 func (p *CallParticipant) NeedsLeg() bool { return p.IsPresent() || p.IsUploading }

@@ -102,3 +102,21 @@ func TestOnlySavedChunksKeepADepartedLegAlive(t *testing.T) {
 	}
 	require.Equal(t, wire.Reason_EXPIRED, f.GetSession(uploadLegID).EndReason)
 }
+
+func TestOfferBeyondTheParticipantsQuotaFails(t *testing.T) {
+	f := newUploadFixture(t)
+	f.completeUpload(7)
+	offerLargestFile := func(sender wire.Role, id uint64) *wire.Transfer {
+		offer := registrytest.NewOffer(id)
+		offer.Offer.Size = 2 << 30
+		f.applyOnLeg(sender, registrytest.NewChanges(offer))
+		return f.FindTransfer(f.GetSession(uploadLegID), id)
+	}
+	for id := range uint64(511) {
+		require.Empty(t, offerLargestFile(field, 100+id).Failure)
+	}
+	require.Contains(t, offerLargestFile(field, 1000).Failure, "at the limit of 1024 GiB", "the completed file counts too")
+	require.Empty(t, offerLargestFile(expert, 1001).Failure, "the SFU's deliveries do not count")
+	f.applyOnLeg(field, registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 1, CancelledTransfers: []uint64{100}}))
+	require.Empty(t, offerLargestFile(field, 1002).Failure, "a cancelled file does not count")
+}
