@@ -28,6 +28,8 @@ const legSuffixLength = 12
 var (
 	ErrCallNotFound = errors.New("signaling: call not found")
 	ErrCallRefused  = errors.New("signaling: the change of the call was refused")
+	// errRestorePossible accompanies ErrCallNotFound while a backup may still bring the call back.
+	errRestorePossible = errors.New("the cluster is new")
 )
 
 // CallDetail is a call with the status of each participant's session.
@@ -75,6 +77,8 @@ func (n *Node) requestCall(ctx context.Context, operation nodewire.Operation, ch
 	switch result, err := n.callShard(ctx, shard, &nodewire.Call{Operation: operation, CallChange: change}); {
 	case err != nil:
 		return nil, err
+	case operation == nodewire.Operation_INSPECT_CALL && result.Rejection != "":
+		return nil, fmt.Errorf("%w: %s; %w", ErrCallNotFound, change.CallId, errRestorePossible)
 	case len(result.Calls) == 0 && change.Create == nil:
 		return nil, fmt.Errorf("%w: %s", ErrCallNotFound, change.CallId)
 	case result.Rejection != "":

@@ -29,7 +29,7 @@ func (c filesCluster) FindSession(ctx context.Context, id string) (*registry.Ses
 
 func (c filesCluster) FindCall(ctx context.Context, id string) (*registry.Call, error) {
 	detail, err := c.InspectCall(ctx, id)
-	if errors.Is(err, ErrCallNotFound) {
+	if errors.Is(err, ErrCallNotFound) && !errors.Is(err, errRestorePossible) {
 		return nil, nil
 	}
 	return detail.GetCall(), err

@@ -95,7 +95,9 @@ func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
 	case nodewire.Operation_LIST_SESSIONS:
 		s.listSessions(call.Query, result)
 	case nodewire.Operation_INSPECT_CALL:
-		result.Calls = s.inspectCall(call.CallChange.GetCallId())
+		if result.Calls = s.inspectCall(call.CallChange.GetCallId()); result.Calls == nil && s.mayAwaitRestore() {
+			result.Rejection = restoreWaitMessage
+		}
 	case nodewire.Operation_LIST_CALLS:
 		result.Calls = s.listCalls(call.Query)
 	case nodewire.Operation_COUNT_SESSIONS:
