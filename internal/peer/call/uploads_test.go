@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/catalogtest"
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/server/registry"
@@ -36,4 +37,23 @@ func TestUploadOutlastsALeaveThatPrecedesTheFirstSFU(t *testing.T) {
 	upload := c.registry.FindTransfer(c.registry.GetSession("field"), 7)
 	require.Equal(t, wire.TransferState_TRANSFER_ACTIVE, upload.GetState(), upload.GetFailure())
 	require.True(t, c.getCall().NeedsSFU())
+}
+
+func TestUploadOutlastsAnOperatorsEndThatPrecedesItsOffer(t *testing.T) {
+	const failure = "the end of the call has failed a file that the device had accepted"
+	knownissue.ExpectFailure(t, failure)
+	c := newCluster(t, 1, registry.Topology_TOPOLOGY_SFU)
+	for _, host := range c.sfus {
+		host.kill()
+	}
+	field := c.join("field", office)
+	field.Output = blockedDisk{}
+	field.scheduleEvent(time.Second, func(now time.Duration) {
+		require.NoError(t, field.device.SendFile(now, &wire.OutgoingFile{Id: 7, File: catalogtest.DescribeFile("abc")}))
+		// The offer has not reached the registry, as when the device is offline.
+		c.changeCall(&registry.CallChange{End: true})
+	})
+	require.True(t, c.RunUntil(10*time.Second, func() bool {
+		return c.registry.FindTransfer(c.registry.GetSession("field"), 7).GetState() == wire.TransferState_TRANSFER_ACTIVE
+	}), failure)
 }

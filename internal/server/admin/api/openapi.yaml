@@ -224,7 +224,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteFiles
-      summary: Delete all of those files
+      summary: Delete all of those files, and the withheld ones
       responses:
         "200": {$ref: "#/components/responses/FileDeletion"}
         default: {$ref: "#/components/responses/Error"}
