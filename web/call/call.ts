@@ -17,7 +17,9 @@ import { showLimitations } from "./limitations-view.js";
 import { findLinkProblem, parseLink, type Link } from "./link.js";
 import { showPanel } from "./panel-view.js";
 import { showParticipants } from "./participants-view.js";
+import { PhotoSharing } from "./photo-sharing.js";
 import { showPointers } from "./pointer-view.js";
+import { showShutter } from "./shutter-view.js";
 import { describeStartError, LINK_PROBLEMS, ROLE_NAMES } from "./status-texts.js";
 import { showNoCall, showStatus } from "./status-view.js";
 import { StoredView } from "./stored-view.js";
@@ -27,7 +29,7 @@ import { TransferView } from "./transfer-view.js";
 import { holdWakeLock } from "./wake-lock.js";
 
 const ONLINE_POLL_INTERVAL_MS = 2000;
-const MIN_API_LEVEL = 4;
+const MIN_API_LEVEL = 5;
 const ONLINE_POLL_TIMEOUT_MS = 15_000;
 const MIN_RELOAD_INTERVAL_MS = 5000;
 
@@ -54,7 +56,7 @@ function showLoadProgress(ratio: number): void {
 /** On a slow link, the service worker can answer with the previous release's copy of some files. */
 function checkAssetVersions(): void {
   const apiLevel = (sdk as Partial<typeof sdk>).API_LEVEL ?? 0;
-  if (apiLevel < MIN_API_LEVEL || !document.querySelector("#choice-notice"))
+  if (apiLevel < MIN_API_LEVEL || !document.querySelector("#photo-marks"))
     throw new Error("cannot load the files of one release");
 }
 
@@ -79,7 +81,9 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   showConnection(session);
   showControls(session);
   storedView.setCurrentCall(session);
-  const devices = showDevices(session, new TransferView(session, storedView));
+  const photos = new PhotoSharing(session);
+  const devices = showDevices(session, new TransferView(session, storedView, photos));
+  showShutter(session, devices, photos);
   showStatus(session, devices);
   showParticipants(session);
   showCallFiles(session, link);

@@ -2,6 +2,7 @@ import { publishDevices, type DeviceChoice, type Devices, type DeviceStates, typ
 import { findElement, handleClick, setEnabled, setText, showError } from "./dom.js";
 import { requestPausedPictures, servePausedPictures } from "./paused-picture.js";
 import { Preview } from "./preview.js";
+import { takePhoto } from "./shutter-view.js";
 import { describeDevice } from "./status-texts.js";
 import type { TransferView } from "./transfer-view.js";
 
@@ -37,13 +38,6 @@ async function renderDeviceLists(devices: Devices, hasCamera: boolean): Promise<
   renderChoices("microphone", microphones, devices.selectMicrophone.bind(devices));
   renderChoices("speaker", speakers, devices.selectSpeaker.bind(devices));
   findElement("#devices").hidden = !document.querySelector("#devices label:not([hidden])");
-}
-
-async function takePhoto(devices: Devices): Promise<File> {
-  const photo = await devices.takePhoto();
-  // This locale formats local time in the order of ISO 8601.
-  const time = new Date().toLocaleString("sv").replace(/\D/g, "-");
-  return new File([photo], `photo-${time}.${photo.type === "image/png" ? "png" : "jpg"}`, { type: photo.type });
 }
 
 export function showDevices(session: Session, transferView: TransferView): Devices {

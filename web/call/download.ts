@@ -12,6 +12,7 @@ import {
   type DownloadRequest,
   type DownloadState,
 } from "./download-request.js";
+import { buildMarkedCopies, type DerivedFile } from "./marked-copies.js";
 
 /** A service worker that is silent for this long has been stopped, or does not serve downloads. */
 const WORKER_TIMEOUT_MS = 15_000;
@@ -62,7 +63,7 @@ async function downloadCopy(request: DownloadRequest): Promise<DownloadOutcome> 
   return downloadBlob(copy, request.fileName);
 }
 
-function downloadBlob(content: Blob, fileName: string): DownloadOutcome {
+export function downloadBlob(content: Blob, fileName: string): DownloadOutcome {
   const href = URL.createObjectURL(content);
   Object.assign(document.createElement("a"), { href, download: fileName }).click();
   setTimeout((): void => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
@@ -88,15 +89,23 @@ async function findWorker(): Promise<ServiceWorker | null | undefined> {
 }
 
 async function buildRequest(files: StoredFile[]): Promise<DownloadRequest> {
-  const paths = makePathsUnique(
-    files.map(({ directory, name }: StoredFile): string => [directory, name].filter(Boolean).join("/")),
-  );
-  const openEntry = async (file: StoredFile, index: number): Promise<DownloadEntry> => ({
-    transferId: formatFileKey(file),
-    name: paths[index] ?? "",
-    input: await openStoredFile(file),
+  const openOriginal = async (source: StoredFile): Promise<DerivedFile> => ({
+    source,
+    content: await openStoredFile(source),
   });
-  const entries = await Promise.all(files.map(openEntry));
+  const sources = await Promise.all(files.map(openOriginal));
+  // A failure to draw the marks must not keep the user from the originals.
+  if (files.length > 1) sources.push(...((await buildMarkedCopies(files).catch(logFailure("copy the marks"))) ?? []));
+  const paths = makePathsUnique(
+    sources.map(({ source, content }: DerivedFile): string =>
+      [source.directory, content.name].filter(Boolean).join("/"),
+    ),
+  );
+  const entries = sources.map(({ source, content }: DerivedFile, index: number): DownloadEntry => ({
+    transferId: formatFileKey(source),
+    name: paths[index] ?? "",
+    input: content,
+  }));
   const fileName = files.length === 1 ? (entries[0]?.input.name ?? "") : `call-${files[0]?.sessionId ?? ""}.zip`;
   return { url: new URL(`download-${crypto.randomUUID()}`, location.href).href, fileName, entries };
 }

@@ -4,7 +4,8 @@ import { deleteStoredFile, setStoredFileEvictable, type StoredFile } from "../sr
 import { formatFileKey, listDownloadingIds } from "./download-request.js";
 import { downloadFiles, type DownloadOutcome } from "./download.js";
 import type { Actions } from "./file-row.js";
-import { isPhoto, openPhoto } from "./photo-view.js";
+import { getViewer } from "./photo-view.js";
+import { isPhoto } from "./photo.js";
 import { askQuestion } from "./question.js";
 
 const DOWNLOAD_NOTES: Record<DownloadOutcome | "running" | "evictable", string> = {
@@ -59,7 +60,7 @@ export class StoredActions {
     const suffix = files.length > 1 ? " all" : "";
     const [first] = files;
     const actions: Actions = {};
-    if (first && !suffix && isPhoto(first)) actions.View = (): Promise<void> => openPhoto(first);
+    if (first && !suffix && isPhoto(first)) actions.View = (): Promise<void> => getViewer().openPhoto(first);
     actions[`Download${suffix}`] = (): Promise<void> => this.startDownload(files, renderRow);
     if (!this.isDownloading(files)) actions[`Delete${suffix}`] = (): Promise<void> => deleteFiles(files);
     const setEvictable = (isAllowed: boolean): Promise<unknown> =>

@@ -5,7 +5,10 @@ import { hasStorage } from "./call-files-view.js";
 import { findElement, setText } from "./dom.js";
 import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
 import { describeImportError, describeTransfer, INTERRUPTED_PREPARATION } from "./file-texts.js";
-import { isPhoto, showThumbnail } from "./photo-view.js";
+import type { PhotoSharing } from "./photo-sharing.js";
+import { getViewer } from "./photo-view.js";
+import { isPhoto, type Photo } from "./photo.js";
+import { findSentPhoto, watchSentPhotos } from "./sent-photos.js";
 import { describeActionError } from "./status-texts.js";
 import type { StoredView } from "./stored-view.js";
 import { throttleRendering } from "./throttle.js";
@@ -34,11 +37,16 @@ export class TransferView {
   constructor(
     private readonly session: Session,
     private readonly storedView: StoredView,
+    private readonly photos: PhotoSharing,
   ) {
     this.outgoingBatch = new BatchView(session, true);
     this.incomingBatch = new BatchView(session, false);
     findElement("#transfers").append(...this.groupStarts);
     session.on("transfer", (transfer: Transfer): void => this.handleTransfer(transfer));
+    watchSentPhotos(session, ({ transferId }: Photo): void => {
+      const known = this.rows.get(transferId);
+      if (known) this.renderRow(known.row, known.transfer);
+    }).catch(console.warn);
     // An action on a whole batch changes the settings once for each file.
     session.on(
       "settings",
@@ -76,6 +84,7 @@ export class TransferView {
     };
     try {
       await this.session.sendFile(file, { urgent, onTransferId });
+      if (isPhoto({ mimeType: file.type, size })) this.photos.addSentPhoto(entry.id, file, urgent);
       row.remove();
     } catch (error: unknown) {
       console.warn(String(error));
@@ -93,7 +102,7 @@ export class TransferView {
   }
 
   private handleTransfer(transfer: Transfer): void {
-    const { id, name, outgoing, state } = transfer;
+    const { id, outgoing, state } = transfer;
     const known = this.rows.get(id);
     const isUnoffered = outgoing && INTERRUPTED_PREPARATION.test(transfer.failure);
     const row = known?.row ?? createFileRow(transfer);
@@ -104,7 +113,6 @@ export class TransferView {
     if (state !== "completed" || outgoing) return;
     const { role, sessionId } = this.session;
     this.storedView.adoptRow({ role, sessionId, transferId: id }, row);
-    if (known && isPhoto(transfer)) showThumbnail({ role, sessionId, transferId: id, name });
   }
 
   /** Waiting files keep the order in which they were added. In the other groups, the newest is first. */
@@ -123,13 +131,15 @@ export class TransferView {
       [isPaused ? "Resume" : "Pause"]: (): Promise<void> => session.setTransferPaused(id, !isPaused),
       Cancel: (): Promise<void> => session.cancelTransfer(id),
     };
+    const photo = findSentPhoto({ role: session.role, sessionId: session.sessionId, transferId: id });
+    const photoActions: Actions = photo ? { View: (): Promise<void> => getViewer().openPhoto(photo) } : {};
     Object.assign(row.dataset, { state, savedBytes });
     const progress = { max: size || 1, value: savedBytes, hidden: selectGroup(transfer) !== "moving" };
     Object.assign(findElement("progress", row), progress);
     renderFileRow(
       row,
       describeTransfer(session, transfer, hasStorage()),
-      canBeStopped(transfer) ? actions : {},
+      { ...(canBeStopped(transfer) ? actions : {}), ...photoActions },
       describeActionError,
     );
   }
