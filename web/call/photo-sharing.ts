@@ -1,6 +1,6 @@
 // Connects the viewer to the running call: its marks, its new photos, and the photo that another user presents.
 
-import type { MarkRecord, Presentation, Role, Session, SharedMarks, Transfer } from "../src/index.js";
+import type { MarkRecord, Participant, Presentation, Role, Session, SharedMarks, Transfer } from "../src/index.js";
 import * as sdk from "../src/index.js";
 import { hasStorage } from "./call-files-view.js";
 import { findElement, setText } from "./dom.js";
@@ -24,6 +24,7 @@ export class PhotoSharing implements SharedCall {
   private pending: { image: Presentation; sender: string } | undefined;
   /** The photos that have been presented to or by this user, by SHA-256. */
   private readonly presentedPhotos = new Map<string, Photo>();
+  /** This user presents the viewer's photo. */
   private isPresenting: boolean = false;
   private markFileTimer: ReturnType<typeof setTimeout> | undefined;
 
@@ -32,6 +33,10 @@ export class PhotoSharing implements SharedCall {
     getViewer().setCall(this);
     this.marks.watchMarks((records: MarkRecord[]): void => this.handleMarks(records));
     sdk.watchPresentations(session, this.handlePresentation.bind(this));
+    session.on("participants", (participants: Participant[]): void => {
+      for (const { id, state } of participants)
+        if (state === "left" && this.presentations.has(id)) this.handlePresentation(undefined, id);
+    });
     // A reload repeats the transfers that have completed earlier, and those get no thumbnail.
     const seenIds = new Set<string>();
     session.on("transfer", (transfer: Transfer): void => {
@@ -61,10 +66,17 @@ export class PhotoSharing implements SharedCall {
   }
 
   presentPhoto(image: Presentation, isExplicit: boolean): void {
-    const isPresented = ({ sha256 }: Presentation): boolean => sha256 === image.sha256;
-    if (!isExplicit && (this.isPresenting || [...this.presentations.values()].some(isPresented))) return;
+    if (!isExplicit && this.describePresenter(image.sha256) !== "") return;
     this.isPresenting = true;
     sdk.presentImage(this.session, image).catch(console.warn);
+    getViewer().updatePhoto();
+  }
+
+  describePresenter(sha256: string): string {
+    if (this.isPresenting) return "You show";
+    for (const [sender, image] of this.presentations)
+      if (image.sha256 === sha256) return `${this.getName(sender)} shows`;
+    return "";
   }
 
   handleClose(): void {
@@ -73,12 +85,16 @@ export class PhotoSharing implements SharedCall {
     this.sendMarkFiles();
   }
 
+  private getName(sender: string): string {
+    return findSenderName(this.session, sender) ?? `The ${getOtherName(this.role)}`;
+  }
+
   private showPhoto(photo: Photo): void {
     showThumbnail(photo, this.marks);
   }
 
   private handleMarks(records: MarkRecord[]): void {
-    getViewer().updateMarks();
+    getViewer().updatePhoto();
     const photo = this.presentedPhotos.get(records.at(-1)?.image ?? "");
     if (photo) this.showPhoto(photo);
     clearTimeout(this.markFileTimer);
@@ -91,13 +107,14 @@ export class PhotoSharing implements SharedCall {
 
   private handlePresentation(image: Presentation | undefined, sender: string): void {
     const previous = this.presentations.get(sender);
+    if (image) this.presentations.set(sender, image);
+    else this.presentations.delete(sender);
+    getViewer().updatePhoto();
     if (image) {
-      this.presentations.set(sender, image);
       this.setPending({ image, sender });
       this.openPendingPhoto();
       return;
     }
-    this.presentations.delete(sender);
     if (this.pending?.sender === sender) this.setPending(undefined);
     if (previous) getViewer().endPresentation(previous.sha256);
   }
@@ -112,7 +129,7 @@ export class PhotoSharing implements SharedCall {
     if (!pending || !isInCall(session)) return;
     const openPhoto = async (photo: Photo | undefined): Promise<void> => {
       if (pending !== this.pending) return;
-      const name = findSenderName(session, pending.sender) ?? `The ${getOtherName(this.role)}`;
+      const name = this.getName(pending.sender);
       if (!photo) {
         setText("#photo-notice", `${name} shows a photo that is not in this browser. It opens when it arrives.`);
         return;

@@ -19,7 +19,9 @@ export interface SharedCall extends StoredSessionId {
   marks: SharedMarks;
   /** `isExplicit` is false if the user has only added a mark. */
   presentPhoto(photo: Presentation, isExplicit: boolean): void;
-  /** Follows each change of the photo, and the closing of the viewer. */
+  /** Returns who presents the image with that SHA-256, such as "Ben shows", or "". */
+  describePresenter(sha256: string): string;
+  /** Is called when a photo is closed or replaced. */
   handleClose(): void;
 }
 
@@ -117,9 +119,11 @@ class PhotoViewer {
     thumbnail.toggleAttribute("data-open", thumbnail.dataset.image === this.photo?.sha256);
   }
 
-  /** Follows each change of the running call's marks. */
-  updateMarks(): void {
+  /** Follows each change of the running call's marks and presentations. */
+  updatePhoto(): void {
     const call = this.getCall();
+    if (this.photo)
+      setText("#photo-name", `${call?.describePresenter(this.photo.sha256) ?? ""} ${this.photo.name}`.trim());
     if (call && this.photo) this.renderMarks(call.marks.listMarks(this.photo.sha256));
   }
 
@@ -139,11 +143,10 @@ class PhotoViewer {
       return false;
     }
     this.setPhoto(decoded);
-    setText("#photo-name", photo.name);
     this.dialog.toggleAttribute("data-shared", this.getCall() !== undefined);
     this.selectTool(this.getCall() ? tool : "move");
     this.renderMarks(storedMarks.filter(({ image }: Mark): boolean => image === decoded.sha256));
-    this.updateMarks();
+    this.updatePhoto();
     return true;
   }
 

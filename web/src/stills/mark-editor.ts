@@ -39,6 +39,8 @@ export class MarkEditor {
   private draft: Shape | undefined;
   private cursor: Point = [0, 0];
   private isCursorVisible: boolean = false;
+  /** The newest input on the canvas was from a pointer. */
+  private isPointerInUse: boolean = false;
   /** The positions of the pressed pointers, by ID. */
   private readonly pointers = new Map<number, Position>();
   private isRenderDue: boolean = false;
@@ -67,11 +69,11 @@ export class MarkEditor {
       if (event.ctrlKey || event.metaKey || event.altKey || !this.handleKey(event)) return;
       event.preventDefault();
       event.stopPropagation();
-      this.isCursorVisible = true;
+      [this.isCursorVisible, this.isPointerInUse] = [true, false];
       this.scheduleRendering();
     };
     canvas.onfocus = canvas.onblur = (): void => {
-      this.isCursorVisible = canvas.matches(":focus-visible");
+      this.isCursorVisible = canvas.matches(":focus-visible") && !this.isPointerInUse;
       this.scheduleRendering();
     };
     new ResizeObserver((): void => this.renderCanvas()).observe(canvas);
@@ -119,7 +121,7 @@ export class MarkEditor {
     if (button !== 0) return;
     this.canvas.setPointerCapture(pointerId);
     this.pointers.set(pointerId, [offsetX, offsetY]);
-    this.isCursorVisible = false;
+    [this.isCursorVisible, this.isPointerInUse] = [false, true];
     // A second finger starts a pinch.
     if (this.pointers.size > 1) this.discardDraft();
     else this.startDraft(this.viewport.convertToPoint([offsetX, offsetY]));

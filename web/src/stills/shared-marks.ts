@@ -3,7 +3,7 @@ import type { Transfer } from "../storage/types.js";
 import type { Message, Participant } from "../types.js";
 import { MarkReplicator } from "./mark-replicator.js";
 import { MarkSet, MAX_MARK_COUNT } from "./mark-set.js";
-import { loadRecords, saveRecord, type StoredRecord } from "./mark-store.js";
+import { deleteExpiredMarks, loadRecords, saveRecord, type StoredRecord } from "./mark-store.js";
 import {
   formatRecords,
   generateId,
@@ -76,6 +76,7 @@ class SessionMarks implements SharedMarks {
         mergeRemote(parseRecords(await (await session.openReceivedFile(id)).text())),
       );
     });
+    runAfterRestoration((): Promise<void> => deleteExpiredMarks(session));
     void session.closed.then((): void => this.replicator.stopReplication());
   }
 
