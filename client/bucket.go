@@ -17,7 +17,7 @@ func NewObjectStore(ctx context.Context, bucket Bucket) (Store, error) {
 	if err := objectstore.CheckBucket(ctx, bucket); err != nil {
 		return nil, err
 	}
-	return exportedStore{objectstore.New(bucket)}, nil
+	return exportedStore{Store: objectstore.New(bucket)}, nil
 }
 
 // Bucket is an object storage, such as that of package s3bucket. It is safe for concurrent use, and each method sees

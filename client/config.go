@@ -34,7 +34,8 @@ type Config struct {
 	// So does the first instance. A mute or a pause that the Store or the registry has still holds.
 	UnattendedChoices *MediaChoices
 
-	Video VideoConfig
+	Video     VideoConfig
+	Recording RecordingConfig
 	// MaxAudioDelay bounds how late the other peer's speech is still delivered after a stall, from 200 ms to 30 s.
 	// The default is 25 s, which suits a player that catches up. One that cannot should set about 300 ms.
 	MaxAudioDelay time.Duration
@@ -129,6 +130,8 @@ func (c *Config) buildDriverConfig() native.Config {
 		UplinkCosts:       map[string]wire.UplinkCost{},
 		AllowMeteredFiles: c.AllowMeteredFiles,
 		UnattendedChoices: (*intent.MediaChoices)(c.UnattendedChoices),
+
+		RecordingDirectory: c.Recording.selectDirectory(c.Store), MaxRecordingBufferSize: c.Recording.MaxSize,
 	}
 	for uplink, cost := range c.UplinkCosts {
 		config.UplinkCosts[uplink] = wire.UplinkCost(cost)

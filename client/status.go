@@ -31,6 +31,11 @@ type Status struct {
 	// UsesSFU is true while an SFU carries the call, which is then not encrypted end to end. Tell the user.
 	// With the topology "auto" it changes when a third person joins or leaves, and the files always go to the SFU.
 	UsesSFU bool
+	// IsRecorded is true while the call is recorded. Tell the user.
+	IsRecorded bool
+	// RecordingBacklogSize is the number of bytes that this device has yet to upload for the recording.
+	// They wait while the uplink is metered, and Done waits for them after Leave.
+	RecordingBacklogSize int64
 	// Detail names the cause, such as a dial error or the server's explanation, if one is known.
 	Detail string
 }
@@ -48,6 +53,7 @@ func exportStatus(status engine.Status) Status {
 		Path: PathKind(status.Path), Uplink: status.Uplink, FrameAge: status.FrameAge, Thumbnail: status.Thumbnail,
 		AudioReason: Reason(status.AudioReason), AudioDelay: status.AudioDelay, CaptureUnverified: status.CaptureUnverified,
 		InBackground: status.InBackground,
+		IsRecorded:   status.IsRecorded, RecordingBacklogSize: status.RecordingBacklogSize,
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/sha256"
+	"path/filepath"
 
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
 	"github.com/galewright/galewright/internal/platform/hostpath"
@@ -15,7 +16,7 @@ func NewDirectoryStore(directory string) Store {
 	if resolved, err := hostpath.ResolveParents(directory); err == nil {
 		directory = resolved
 	}
-	return exportedStore{chunkstore.New(directory)}
+	return exportedStore{Store: chunkstore.New(directory), directory: filepath.Clean(directory)}
 }
 
 // Store holds the state and incoming files of a peer. All methods may block.

@@ -57,7 +57,11 @@ func (f importedFile) Withhold(epoch wire.Epoch) (string, error) {
 	return "", errors.ErrUnsupported
 }
 
-type exportedStore struct{ store.Store }
+type exportedStore struct {
+	store.Store
+	// directory is "" unless the store is that of NewDirectoryStore.
+	directory string
+}
 
 func (s exportedStore) OpenSession(sessionID string, role Role) (StoreSession, error) {
 	session, err := s.Store.OpenSession(sessionID, wire.Role(role))

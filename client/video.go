@@ -93,6 +93,8 @@ func ComputeFingerprint(pixels []byte) uint64 { return xxhash.Sum64(pixels) | 1 
 type FramePlan struct {
 	FrameHeader
 	Bitrate Bitrate
+	// ForRecording is true for the plans of PlanRecordingFrame.
+	ForRecording bool
 }
 
 // EncodedFrame is an encoder's output for one FramePlan.
@@ -150,7 +152,9 @@ func (t *LocalTrack) SendFrame(plan FramePlan, encoded EncodedFrame) (sent bool)
 	header := wire.FrameHeader{
 		Epoch: wire.Epoch(plan.Epoch), Number: plan.Number, CapturedAt: plan.CapturedAt, Keyframe: encoded.Keyframe,
 	}
-	if plan.Thumbnail {
+	if plan.ForRecording {
+		return t.driver.SendRecordingFrame(wire.Frame{Payload: encoded.Payload, FrameHeader: header})
+	} else if plan.Thumbnail {
 		header.Encoding = wire.EncodingThumbnail
 	}
 	return t.driver.SendFrame(wire.Frame{Payload: encoded.Payload, FrameHeader: header})

@@ -31,9 +31,10 @@ type Status struct {
 	AudioReason                  string
 	FrameAgeMs, AudioDelayMs     int64
 	CaptureUnverified, Thumbnail bool
-	UsesSFU                      bool
 	// InBackground is true if the picture is missing while the technician's application is in the background.
-	InBackground bool
+	InBackground         bool
+	UsesSFU, IsRecorded  bool
+	RecordingBacklogSize int64
 }
 
 // Settings are both users' choices. Remote is nil until the other user has made one.
@@ -129,6 +130,7 @@ func convertStatus(status client.Status) *Status {
 		FrameAgeMs: status.FrameAge.Milliseconds(), AudioDelayMs: status.AudioDelay.Milliseconds(),
 		CaptureUnverified: status.CaptureUnverified, Thumbnail: status.Thumbnail, UsesSFU: status.UsesSFU,
 		InBackground: status.InBackground,
+		IsRecorded:   status.IsRecorded, RecordingBacklogSize: status.RecordingBacklogSize,
 	}
 }
 

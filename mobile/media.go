@@ -44,6 +44,10 @@ func (s *Session) PlanCapturedFrame(capturedAtUs, fingerprint int64) *FramePlan 
 // at about 160 by 90 pixels with a second encoder.
 func (s *Session) PlanThumbnail() *FramePlan { return convertPlan(s.session.PlanThumbnail()) }
 
+// PlanRecordingFrame may follow every PlanCapturedFrame. Unless it returns nil, encode the same picture
+// at its full size with an encoder that does nothing else.
+func (s *Session) PlanRecordingFrame() *FramePlan { return convertPlan(s.session.PlanRecordingFrame()) }
+
 // SendFrame sends a copy of the frame that was encoded for plan. It returns false if the frame cannot be used.
 func (s *Session) SendFrame(plan *FramePlan, payload []byte, keyframe bool) bool {
 	// The bindings lend payload only until the call returns.

@@ -119,6 +119,8 @@ type PeerState struct {
 	ProvisionalTransfers []uint64 `protobuf:"fixed64,34,rep,packed,name=provisional_transfers,json=provisionalTransfers,proto3" json:"provisionalTransfers,omitempty"`
 	// True once the registry has shown that the other peer is an SFU.
 	HasSfu bool `protobuf:"varint,130,opt,name=has_sfu,json=hasSfu,proto3" json:"hasSfu,omitempty"`
+	// True while the SFU's newest status says that the call is recorded.
+	IsRecorded bool `protobuf:"varint,140,opt,name=is_recorded,json=isRecorded,proto3" json:"isRecorded,omitempty"`
 }
 
 func (x *PeerState) Reset() {
@@ -323,6 +325,13 @@ func (x *PeerState) GetHasSfu() bool {
 	return false
 }
 
+func (x *PeerState) GetIsRecorded() bool {
+	if x != nil {
+		return x.IsRecorded
+	}
+	return false
+}
+
 // One user action: it sets or clears one setting.
 type Action struct {
 	unknownFields []byte
@@ -483,6 +492,7 @@ func (m *PeerState) CloneVT() *PeerState {
 	r.ClockId = m.ClockId
 	r.SessionCreatedAtMs = m.SessionCreatedAtMs
 	r.HasSfu = m.HasSfu
+	r.IsRecorded = m.IsRecorded
 	r.CommittedIntent = protobuf_go_lite.CloneVTValue(m.CommittedIntent)
 	r.PendingActions = protobuf_go_lite.CloneVTSlice(m.PendingActions)
 	r.AnnouncedPeer = protobuf_go_lite.CloneVTValue(m.AnnouncedPeer)
@@ -643,6 +653,9 @@ func (this *PeerState) EqualVT(that *PeerState) bool {
 	if this.HasSfu != that.HasSfu {
 		return false
 	}
+	if this.IsRecorded != that.IsRecorded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -755,6 +768,13 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsRecorded {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsRecorded)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HasSfu {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasSfu)
@@ -1214,6 +1234,7 @@ func (m *PeerState) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HasSfu)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsRecorded)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1709,6 +1730,16 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HasSfu = bool(v)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecorded", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsRecorded = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -48,6 +48,8 @@ type Device struct {
 	video    videoState
 	messages messenger
 	reported reportedState
+
+	recording recordingState
 }
 
 // New is [engine.New]. The engine of an SFU needs no Device, and gets no secondary legs.
@@ -78,7 +80,13 @@ func (d *Device) handleLegs(legs *wire.CallLegs) {
 
 // Advance is [engine.Engine.Advance].
 func (d *Device) Advance(now time.Duration) time.Duration {
-	if d.now = now; d.listed == nil {
+	d.now = now
+	deadline := d.advanceCall(now)
+	return min(deadline, d.advanceRecording())
+}
+
+func (d *Device) advanceCall(now time.Duration) time.Duration {
+	if d.listed == nil {
 		return d.Engine.Advance(now)
 	}
 	deadline := d.synchronizeLegs()

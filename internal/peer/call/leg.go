@@ -102,15 +102,14 @@ func (l *leg) StartOperation(operation transfer.Operation) {
 }
 
 func (l *leg) TransferProgressed(progress transfer.Progress) {
-	if l.kind == primaryLeg {
+	if l.kind == primaryLeg && !l.device.takeRecordingProgress(progress) {
 		l.device.output.TransferProgressed(progress)
 	}
 }
 
 func (l *leg) StatusChanged(status engine.Status) {
 	if l.status = status; l.device.listed == nil {
-		l.device.reported.status = status
-		l.device.output.StatusChanged(status)
+		l.device.reportStatus(status)
 	}
 }
 
@@ -146,6 +145,9 @@ func (l *leg) PlayAudio(packet wire.AudioPacket) {
 }
 
 func (l *leg) EngineStopped() {
+	if buffer := l.device.recording.buffer; buffer != nil && l.kind == primaryLeg {
+		buffer.CloseGroups()
+	}
 	if l.stoppedAt = l.device.now; l.device.listed == nil {
 		l.device.output.EngineStopped()
 	}

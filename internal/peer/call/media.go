@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -125,6 +126,9 @@ func (d *Device) HandleDecodedFrame(now time.Duration, driverID wire.PathID, hea
 
 // HandleCapture is that of the current engine. The others see the picture too, so that they know the camera when they take over.
 func (d *Device) HandleCapture(now time.Duration, capture engine.Capture) (engine.FramePlan, bool) {
+	if d.recording.buffer != nil {
+		d.recording.captureTimes[capture.Track] = min(cmp.Or(capture.At, now), now)
+	}
 	for _, l := range d.legs {
 		if l != d.current {
 			l.engine.HandleCapture(now, capture)
@@ -167,11 +171,13 @@ func (d *Device) ForwardFrame(now time.Duration, frame wire.Frame) (isUsed bool)
 			l.engine.DiscardForwardedFrames(frame.Track)
 		}
 	}
+	d.HandleRecordingFrame(now, frame)
 	return isUsed
 }
 
 // DiscardForwardedFrames is that of every engine.
 func (d *Device) DiscardForwardedFrames(id wire.TrackID) {
+	d.DiscardRecordingFrame(id)
 	for _, l := range d.legs {
 		l.engine.DiscardForwardedFrames(id)
 	}
@@ -217,6 +223,9 @@ func (d *Device) GetStatistics(now time.Duration) engine.Statistics {
 // SendAudio is that of the current engine.
 func (d *Device) SendAudio(now time.Duration, packet wire.AudioPacket, earliestAt time.Duration) {
 	d.current.engine.SendAudio(now, packet, earliestAt)
+	if d.isBuffering() && !d.AsDeviceLeg().WasMutedSince(earliestAt) {
+		d.recording.buffer.AddSpeech(now, packet)
+	}
 }
 
 // ReportPlayout is that of the current engine.

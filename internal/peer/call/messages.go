@@ -171,21 +171,27 @@ func (m *messenger) discardForwarded(now time.Duration, confirmedCount int) {
 }
 
 // IsRoster reports whether a delivered message is an SFU's list of participants.
-func (d *Device) IsRoster(delivered wire.Message) bool {
-	return delivered.Topic == roster.Topic && !delivered.LatestValue && delivered.Sender == "" &&
+func (d *Device) IsRoster(delivered wire.Message) bool { return d.isFromSFU(delivered, roster.Topic) }
+
+func (d *Device) isFromSFU(delivered wire.Message, topic string) bool {
+	return delivered.Topic == topic && !delivered.LatestValue && delivered.Sender == "" &&
 		(d.listed != nil || d.Engine.GetRemoteFeatures().Has(wire.FeatureSFU))
 }
 
 func (l *leg) DeliverMessage(received wire.Message) {
 	d, m := l.device, &l.device.messages
-	if d.listed == nil {
+	isStatus := l.takeRecordingStatus(received)
+	if d.listed == nil && isStatus {
+		l.engine.MarkMessageConsumed()
+		return
+	} else if d.listed == nil {
 		d.output.DeliverMessage(received)
 		return
 	}
 	if l.kind == directLeg {
 		received.Sender = l.peerID
 	}
-	isDropped := !m.duplicates.AdmitMessage(received)
+	isDropped := isStatus || !m.duplicates.AdmitMessage(received)
 	if d.IsRoster(received) {
 		// The application needs the senders' names before their messages, which at first may come from any leg.
 		if l.roster, isDropped = received.Payload, l != d.findRosterLeg() && m.roster != nil; !isDropped {

@@ -37,15 +37,20 @@ func (d *Device) reportChanges() time.Duration {
 		d.tracksChanged(d.reported.tracks)
 	}
 	status, expiresAt := d.deriveStatus()
-	if status != d.reported.status {
-		d.reported.status = status
-		d.output.StatusChanged(status)
-	}
+	d.reportStatus(status)
 	if !d.isStopReported && !slices.ContainsFunc(d.legs, func(l *leg) bool { return l.stoppedAt == 0 }) {
 		d.isStopReported = true
 		d.output.EngineStopped()
 	}
 	return expiresAt
+}
+
+// reportStatus completes status, and tells the driver if it has changed.
+func (d *Device) reportStatus(status engine.Status) {
+	if d.describeRecording(&status); status != d.reported.status {
+		d.reported.status = status
+		d.output.StatusChanged(status)
+	}
 }
 
 func (d *Device) deriveStatus() (status engine.Status, expiresAt time.Duration) {

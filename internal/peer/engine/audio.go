@@ -12,12 +12,15 @@ import (
 // SendAudio sends packet, unless the user is muted or has been since earliestAt, the earliest start of its capture.
 func (e *Engine) SendAudio(now time.Duration, packet wire.AudioPacket, earliestAt time.Duration) {
 	e.localAudio.RecordPacket(now)
-	isMuted := e.intents.GetLocal().Muted || e.localAudio.WasMutedSince(earliestAt)
 	// In a call that has worked, the listener is there while a new instance waits for its rejoin.
 	isInCall := e.isAdmitted() || e.lifecycle == running && e.state.Established
-	if isInCall && !isMuted && !e.intents.GetRemote().GetLeft() && !isDeparting(e) {
+	if isInCall && !wasMutedSince(e, earliestAt) && !e.intents.GetRemote().GetLeft() && !isDeparting(e) {
 		e.plane.SendAudio(now, packet)
 	}
+}
+
+func wasMutedSince(e *Engine, instant time.Duration) bool {
+	return e.intents.GetLocal().Muted || e.localAudio.WasMutedSince(instant)
 }
 
 // ReportPlayout takes the duration of the audio that waits in the player, and of what it has dropped since the last call.

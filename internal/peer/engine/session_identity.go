@@ -93,7 +93,7 @@ func (e *Engine) endEarlierTransfers(offerIDs []uint64) {
 
 func (e *Engine) discardEarlierSession(inherited inheritedState) {
 	e.endEarlierTransfers(inherited.offerIDs)
-	e.state.Established, e.state.SessionVersion = false, 0
+	e.state.Established, e.state.IsRecorded, e.state.SessionVersion = false, false, 0
 	e.freezes.DiscardInherited()
 	if e.lifecycle == leaving && !e.intents.GetLocal().Left {
 		// The application has been told of the end, which is final for an instance.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
+	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func (e *Engine) SendFile(now time.Duration, outgoing *wire.OutgoingFile) error 
 	if e.FindOutgoingFile(wire.TransferID(outgoing.Id)) != nil {
 		e.inherited.adoptOffer(outgoing.Id)
 		return nil
-	} else if isDeparting(e) {
+	} else if isDeparting(e) && outgoing.File.GetMimeType() != recording.MIMEType {
 		return ErrEnded
 	}
 	if outgoing.WholeSource {

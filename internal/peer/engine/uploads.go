@@ -13,13 +13,19 @@ import (
 type departure struct {
 	// reason is the registry's, or NO_REASON.
 	reason wire.Reason
+	// hasPendingUploads is set by DeviceLeg.SetUploadsPending.
+	hasPendingUploads bool
+}
+
+func (d *departure) hasUploads(e *Engine) bool {
+	return d.hasPendingUploads || len(e.state.OutgoingFiles) > 0
 }
 
 func isDeparting(e *Engine) bool { return e.intents.GetLocal().FinishesUploads }
 
 // convertAction replaces a leave that would fail an upload.
-func (*departure) convertAction(e *Engine, action *wire.Action) *wire.Action {
-	if action.Setting == wire.Setting_LEAVE && action.Value && e.state.HasSfu && len(e.state.OutgoingFiles) > 0 {
+func (d *departure) convertAction(e *Engine, action *wire.Action) *wire.Action {
+	if action.Setting == wire.Setting_LEAVE && action.Value && e.state.HasSfu && d.hasUploads(e) {
 		return &wire.Action{Setting: wire.Setting_FINISH_UPLOADS, Value: true}
 	}
 	return action
@@ -40,7 +46,7 @@ func (d *departure) handleUpdate(e *Engine, update *wire.Update) {
 
 // advance leaves after the last outcome.
 func (d *departure) advance(e *Engine) {
-	if isDeparting(e) && len(e.state.OutgoingFiles) == 0 && e.lifecycle == running && e.authority.GetGeneration() != 0 {
+	if isDeparting(e) && !d.hasUploads(e) && e.lifecycle == running && e.authority.GetGeneration() != 0 {
 		_ = e.ApplyAction(e.now, &wire.Action{Setting: wire.Setting_LEAVE, Value: true}) // The lifecycle is running.
 		e.endReason = cmp.Or(d.reason, e.endReason)
 	}

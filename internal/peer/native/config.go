@@ -42,6 +42,10 @@ type Config struct {
 	OpenSource       func(locator string) (io.ReaderAt, error)
 	Logger           *slog.Logger
 
+	// RecordingDirectory is "" for a device without a recording buffer.
+	RecordingDirectory     string
+	MaxRecordingBufferSize int64
+
 	UplinkCosts       map[string]wire.UplinkCost
 	AllowMeteredFiles bool
 
@@ -83,6 +87,9 @@ func (c *Config) applyDefaults() error {
 	}
 	if err := validateCodec(c.Video.Codec); err != nil {
 		return err
+	}
+	if c.MaxRecordingBufferSize < 0 {
+		return fmt.Errorf("%w: Recording.MaxSize is %d, expected 0 or more", engine.ErrInvalidConfig, c.MaxRecordingBufferSize)
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/backfill"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/storage/store"
@@ -78,6 +79,9 @@ func (o *storageOutput) openSource(id wire.TransferID) (io.ReaderAt, error) {
 	s.mutex.Unlock()
 	if outgoing == nil {
 		return nil, fmt.Errorf("client: source of transfer %d: %w", id, fs.ErrNotExist)
+	}
+	if backfill.IsUpload(outgoing.File) {
+		return s.recording.openUpload(outgoing)
 	}
 	source, err := s.config.OpenSource(outgoing.Source)
 	if err == nil {

@@ -34,6 +34,7 @@ type Session struct {
 	paths       pathOutput
 	storage     storageOutput
 	application applicationOutput
+	recording   recordingOutput
 	media       mediaState
 
 	// mutex protects the fields below, and the outputs, which only the engine calls.
@@ -123,6 +124,7 @@ func (s *Session) start(startedAt time.Duration, peerToken, sessionID string) er
 		_ = stored.Close()
 		return err
 	}
+	s.recording.openLocked(s, sessionID)
 	s.engine.SetMeteredFilesAllowed(s.config.AllowMeteredFiles)
 	if s.config.ThumbnailDecoder != nil {
 		s.engine.AnnounceFeatures(wire.FeatureThumbnail)
@@ -204,6 +206,7 @@ func (s *Session) releaseResources() {
 	s.mutex.Lock()
 	sessionEnded := s.engine.HasSessionEnded()
 	s.mutex.Unlock()
+	s.recording.close(sessionEnded)
 	s.storage.close(sessionEnded)
 	s.application.waitForCallbacks()
 	close(s.done)

@@ -3,6 +3,7 @@
 package recording
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -90,6 +91,11 @@ func ParseSegment(segment []byte) (records []Record, err error) {
 		return nil, fmt.Errorf("%w: it does not begin with %q", ErrInvalidSegment, Magic)
 	}
 	for rest := segment[len(Magic):]; len(rest) > 0; {
+		// The concatenation of segments is a segment.
+		if next, hasMagic := bytes.CutPrefix(rest, []byte(Magic)); hasMagic {
+			rest = next
+			continue
+		}
 		if len(rest) < RecordHeaderSize || uint64(binary.BigEndian.Uint32(rest[15:])) > uint64(len(rest)-RecordHeaderSize) {
 			return records, fmt.Errorf("%w: record %d is truncated", ErrInvalidSegment, len(records))
 		}

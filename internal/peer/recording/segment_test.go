@@ -2,6 +2,7 @@ package recording
 
 import (
 	"encoding/hex"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,12 @@ func FuzzParseSegment(f *testing.F) {
 		for _, record := range records {
 			size += RecordHeaderSize + len(record.Payload)
 		}
-		require.Equal(t, err == nil, size == len(segment) && string(segment[:len(Magic)]) == Magic)
+		require.LessOrEqual(t, size, max(len(segment), len(Magic)))
+		if err == nil {
+			require.Zero(t, (len(segment)-size)%len(Magic))
+			doubled, err := ParseSegment(slices.Concat(segment, segment))
+			require.NoError(t, err)
+			require.Equal(t, slices.Concat(records, records), doubled)
+		}
 	})
 }

@@ -29,7 +29,7 @@ type legFiles struct {
 // ShareUplink makes the files of p and the video of media divide their rate as those of one plane do. media may be p.
 func (p *Plane) ShareUplink(now time.Duration, media *Plane) {
 	sender := &p.transfers.Sender
-	isSharing := media != p && sender.GetHealth().Expected
+	isSharing := media != p && (sender.GetHealth().Expected || sender.HasBackgroundChunk())
 	p.routes.SetMediaElsewhere(isSharing && media.routes.HasMedia(now))
 	media.legFiles.hasUrgentFileElsewhere = isSharing && sender.HasUrgentChunk()
 	if p.legFiles.maxRate = 0; isSharing && !sender.HasUrgentChunk() {

@@ -93,7 +93,9 @@ func (p *Plane) sendVideo(track *SendTrack) bool {
 
 func (p *Plane) sendFiles() {
 	fileRoutes := p.routes.GetFileRoutes()
-	isForbidden := fileRoutes[0].GetCost() == wire.CostMetered && !p.meteredFilesAllowed
+	isMetered := fileRoutes[0].GetCost() == wire.CostMetered
+	p.transfers.Sender.SetUplinkMetered(isMetered)
+	isForbidden := isMetered && !p.meteredFilesAllowed
 	if p.transfers.Sender.SetMetered(isForbidden); !isForbidden {
 		for _, via := range fileRoutes {
 			p.sendSegments(via)
@@ -103,7 +105,8 @@ func (p *Plane) sendFiles() {
 
 func (p *Plane) sendSegments(via *route.Route) {
 	sender := &p.transfers.Sender
-	for sender.HasSegment() && !p.isFileRateReached() && (p.acquirePacer(via, route.Files) || p.acquirePacer(via, route.MinFiles)) {
+	for sender.HasSegment() && !p.isFileRateReached() &&
+		(p.acquirePacer(via, route.Files) || !sender.HasBackgroundChunk() && p.acquirePacer(via, route.MinFiles)) {
 		segment := sender.TakeSegment()
 		record, elidedSize := segment.AppendTo(p.writer.startRecord(packet.KindSegment))
 		payload := route.Payload{Kind: packet.KindSegment, Segment: segment}

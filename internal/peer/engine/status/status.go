@@ -35,6 +35,10 @@ type Status struct {
 	InBackground bool
 	// UsesSFU is true while an SFU carries the call, which is not encrypted end to end.
 	UsesSFU bool
+	// IsRecorded is true while the call is recorded. RecordingBacklogSize is the number of bytes that
+	// this device has yet to upload for the recording. Package call sets both.
+	IsRecorded           bool
+	RecordingBacklogSize int64
 	// Detail names the cause, if one is known: what failed on each route, or the server's explanation.
 	Detail string
 }

@@ -202,10 +202,13 @@ func (r *Receiver) planWork(schedule *schedule) {
 			r.queueInventory(transfer.id)
 		}
 		if transfer.needsSegments() {
-			needsSegments = true
+			needsSegments = needsSegments || !transfer.isBackground()
 			activeCount++
 		} else if transfer.stage == stageClosed && transfer.isRunning() {
 			activeCount++
+		}
+		if transfer.isBackground() {
+			continue
 		}
 		waitReason = cmp.Or(waitReason, transfer.getWaitReason())
 		// A closed file is not retried while it is paused.

@@ -27,9 +27,11 @@ type Sender struct {
 	receiverWaitReason wire.Reason
 	// isMetered is true while the only working uplink is one that files may not use.
 	isMetered bool
-	queries   []uint64
-	offers    peerOffers
-	health    healthTracker
+	// isUplinkMetered is set by SetUplinkMetered.
+	isUplinkMetered bool
+	queries         []uint64
+	offers          peerOffers
+	health          healthTracker
 	// changed is true if an event since the last pass may have created work.
 	changed bool
 }
@@ -177,12 +179,15 @@ func (s *Sender) handleResult(transfer *outgoing, result Result) {
 // planWork starts reads, lists the queries and updates the health.
 func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 	s.queries = s.queries[:0]
+	isOnlyBackground := s.suspendBackground()
 	budget, urgentBudget := s.getReadBudget(schedule, rate, false), s.getReadBudget(schedule, rate, true)
 	var waitReason wire.Reason
 	var awaitsInventory, awaitsCompletion bool
 	activeCount, retryCount := 0, s.countPendingRetries(schedule)
 	for _, transfer := range s.transfers {
-		transfer.planRelease(schedule)
+		if transfer.planRelease(schedule); transfer.isSuspended {
+			continue
+		}
 		if transfer.record == nil || transfer.failure != "" && !transfer.isTerminal() {
 			waitReason = wire.Reason_REGISTRY_UNAVAILABLE
 		}
@@ -222,7 +227,9 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 		}
 	}
 	s.offers.planOffers(schedule, s.transfers)
-	s.updateHealth(schedule, waitReason, awaitsInventory, awaitsCompletion)
+	if s.updateHealth(schedule, waitReason, awaitsInventory, awaitsCompletion); isOnlyBackground {
+		s.health.clearDemand()
+	}
 	s.changed = false
 }
 

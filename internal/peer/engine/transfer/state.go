@@ -17,6 +17,8 @@ type state struct {
 	// record is the registry's newest record, or nil before the offer is committed.
 	record            *wire.Transfer
 	paused, cancelled bool
+	// isSuspended is true while an outgoing background transfer must not move.
+	isSuspended bool
 	// failure is a local failure, which is proposed until the record is terminal.
 	failure string
 	// isResolving is true while the record is terminal, but the outcome to report depends on disk operations.
@@ -39,7 +41,7 @@ type state struct {
 
 // isRunning reports whether segments of the transfer may flow.
 func (s *state) isRunning() bool {
-	return !s.paused && !s.cancelled && s.failure == "" && s.record.GetState() <= wire.TransferState_TRANSFER_ACTIVE
+	return !s.paused && !s.isSuspended && !s.cancelled && s.failure == "" && s.record.GetState() <= wire.TransferState_TRANSFER_ACTIVE
 }
 
 func (s *state) isTerminal() bool { return s.record.GetState().IsTerminal() }
