@@ -158,3 +158,10 @@ With 20% loss at the newcomer, one seed of 40 shows it. The first roster of any 
 Sixteen further repetitions never became healthy, all in the five minutes in which the hypervisor took over half of the time from eight copies at once. Their cameras stalled.
 
 The test of operations failed once in 20 runs, beside a compiler on its cores. It had counted a late picture as frozen, which a freeze record rightly does not.
+
+## 2 GiB, again
+
+`TestCommandsSurviveCrashesAt2GiB` failed once in CI after 37 s, about the length of a whole run. Its assertion was not in the part of the log that was kept, and eleven runs on
+contended cores did not fail, so the cause is inferred. Of the checks at the test's end, only memory has a thin margin: `send` peaked at up to 90.5 MB of 100. 42.5 MB of that is the
+mapped executable, which has grown with the S3 client. The live heap was up to 26 MB, and a collection that is short of CPU overshoots its goal. `send` now sets a soft memory limit,
+and peaked at 80 to 84 MB in six runs under the same contention, against 83 to 90.5 MB without. The test is unchanged.

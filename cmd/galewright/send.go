@@ -3,10 +3,19 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/galewright/galewright/internal/peer/filecopy"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+const (
+	// sendMemoryLimit is the runtime's soft limit. Without it, a collection that is short of CPU lets the heap overshoot.
+	// The mapped executable adds about 45 MB to the resident memory.
+	sendMemoryLimit    = 38 << 20
+	memoryLimitPerFile = 256 << 10
 )
 
 func newSendCommand() *cobra.Command {
@@ -39,6 +48,11 @@ which can read them, and no other participant is needed.`,
 			}
 			config.Directory = filepath.Join(cacheDirectory, "galewright")
 		}
+		fileCount := len(paths)
+		if options.Recursive {
+			fileCount = wire.MaxUnfinishedTransferCount
+		}
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(sendMemoryLimit + int64(fileCount)*memoryLimitPerFile))
 		return filecopy.Send(command.Context(), config, paths, options)
 	})
 }
