@@ -83,3 +83,17 @@ while 6 were busy, and none while 17 were. It does so in bursts of 5 to 20 s, an
 | Repeat a job that failed while time was stolen | On such a host, most intermittent bugs would get a second chance |
 | More cores for the job | A thread on a stopped core does not move to an idle one |
 | Start no real-time job while time is stolen (chosen) | It avoids the long periods, but no burst that begins during a job. The delay is bounded, so a run always ends |
+
+## Pauses during a job
+
+The delay left each job exposed to a burst that begins while it runs. In 212 s on a contended host, some core of four lost 400 ms of one second in 5 of 22 periods of 10 s, and
+600 ms in 4. A test that then fails says nothing about the product, and one that passes says little more.
+
+| Option | Result |
+|---|---|
+| Repeat a job that failed while time was stolen | Rejected above: it keeps passes and discards failures, so it hides intermittent bugs |
+| Let such a job finish, discard its verdict either way, and repeat it | Fair, but it discards failures that it has seen, and wastes the rest of the job |
+| Abort the job at the pause, before it has a verdict (chosen) | The decision reads only the hypervisor's counter, which no product bug can raise. Each job still has one complete run, so a bug that shows in one run of ten is caught as often as on a quiet host. A failure that the job has already printed stands |
+
+A long job is aborted more often, so the acceptance tests under the race detector and the deployment tests are now four jobs each. `go test ./...` stays one command, and resumes from Go's
+test cache, which the script empties first. A terminated job now gets its whole cleanup time: the queue used to kill the process group as soon as its shell had exited, which could leave a browser running.

@@ -16,40 +16,67 @@ const (
 	// minSampleDuration is the least demanded CPU time from which a stolen share is computed.
 	minSampleDuration = 20 * time.Second
 	probeDuration     = 5 * time.Second
+	// maxAbortCount bounds the aborts of one job, each of which leaves its temporary files behind.
+	maxAbortCount = 8
 )
 
-// contentionGate delays jobs while other virtual machines take the host's cores. See journal/ci-queue.md.
+// contentionGate keeps jobs from running while other virtual machines take the host's cores. It is safe for
+// concurrent use. See journal/ci-queue.md.
 type contentionGate struct {
-	remainingDelay time.Duration
+	// deadline ends all delays and aborts, so that a run ends on any host.
+	deadline time.Time
+	// waitForPause returns true when the hypervisor has paused one of the cores, and false when ctx ends first.
+	waitForPause func(ctx context.Context, cores []int) bool
 	// readTimes returns the sums over all cores.
 	readTimes func() coreTimes
 	// loadCores demands the cores for a duration, because the hypervisor steals nothing from an idle core.
 	loadCores func(cores []int, duration time.Duration)
 
+	mutex       sync.Mutex // protects sampleStart and isQuiet
 	sampleStart coreTimes
 	isQuiet     bool
 }
 
-// waitUntilQuiet returns when the newest sample is quiet, or remainingDelay is spent. No job may use idleCores.
-func (g *contentionGate) waitUntilQuiet(ctx context.Context, idleCores []int) {
-	for g.updateSample(); !g.isQuiet && g.remainingDelay > 0 && ctx.Err() == nil; g.updateSample() {
-		g.loadCores(idleCores, probeDuration)
-		g.remainingDelay -= probeDuration
+// runToVerdict starts a job again after each abort. The first verdict is final.
+func (g *contentionGate) runToVerdict(
+	ctx context.Context, cores []int, run func(waitForPause func(context.Context) bool) verdict,
+) verdict {
+	for abortCount := 0; ; abortCount++ {
+		result := run(func(ctx context.Context) bool {
+			ctx, cancel := context.WithDeadline(ctx, g.deadline)
+			defer cancel()
+			return abortCount < maxAbortCount && g.waitForPause(ctx, cores)
+		})
+		if result != verdictAborted {
+			return result
+		}
+		g.waitUntilQuiet(ctx, cores)
 	}
 }
 
-func (g *contentionGate) updateSample() {
+// waitUntilQuiet returns when the newest sample is quiet, or at the deadline. No job may use idleCores.
+func (g *contentionGate) waitUntilQuiet(ctx context.Context, idleCores []int) {
+	for time.Now().Before(g.deadline) && ctx.Err() == nil && !g.updateSample() {
+		g.loadCores(idleCores, probeDuration)
+	}
+}
+
+func (g *contentionGate) updateSample() (isQuiet bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	times := g.readTimes()
 	stolen := times.stolen - g.sampleStart.stolen
 	demanded := times.busy - g.sampleStart.busy + stolen
 	if demanded < minSampleDuration {
-		return
+		return g.isQuiet
 	}
 	stolenShare := float64(stolen) / float64(demanded)
 	g.sampleStart, g.isQuiet = times, stolenShare <= maxStolenShare
-	if !g.isQuiet && g.remainingDelay > 0 {
-		log.Printf("the hypervisor steals %.0f%% of the CPU time; jobs wait for up to %s", 100*stolenShare, g.remainingDelay)
+	if !g.isQuiet {
+		log.Printf("the hypervisor steals %.0f%% of the CPU time; jobs wait until %s at most",
+			100*stolenShare, g.deadline.Format(time.TimeOnly))
 	}
+	return g.isQuiet
 }
 
 func loadCores(cores []int, duration time.Duration) {

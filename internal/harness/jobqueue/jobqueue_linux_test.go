@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -82,7 +83,8 @@ func runOnLastCore(t *testing.T, timeout time.Duration, expectedOutput, command 
 	cores, err := listCores()
 	require.NoError(t, err)
 	directory := t.TempDir()
-	passed = runner{directory, timeout}.runJob(t.Context(), current, cores[len(cores)-1:])
+	passed = runner{directory, timeout}.runJob(t.Context(), current, cores[len(cores)-1:],
+		func(context.Context) bool { return false }) == verdictPassed
 	durations, err := readDurations(filepath.Join(directory, durationsName))
 	require.NoError(t, err)
 	require.Contains(t, durations, "a job")
@@ -129,6 +131,7 @@ func TestLeakedProcessIsKilled(t *testing.T) {
 func TestUsageCoversOnlyTheCoresOfTheJob(t *testing.T) {
 	const content = "cpu  1 900 900 900 900 900 900 900 0 0\ncpu0 500 0 0 0 0 0 0 500 0 0\n" +
 		"cpu1 100 10 20 7000 7000 30 40 50 0 0\ncpu12 200 0 0 0 0 0 0 50 0 0\nintr 1 2 3 4 5 6 7 8 9\n"
-	usage := parseCoreTimes(content, []int{1, 12}).formatUsage(coreTimes{busy: time.Second}, 2*time.Second)
+	usage := sumCoreTimes(parseTimesByCore(content), []int{1, 12}).
+		formatUsage(coreTimes{busy: time.Second}, 2*time.Second)
 	assert.Equal(t, "1.5 busy, 0.5 stolen", usage)
 }

@@ -3,7 +3,7 @@
 // Each line of the standard input is a job, with four fields that tabs separate: its name, its core count, a regular
 // expression that its output must match, and its bash command. The cores are those of jobqueue's affinity mask.
 //
-// Every job runs once, also after another has failed. The exit code is 1 if any job has failed.
+// Every job gets one verdict, also after another has failed. The exit code is 1 if any job has failed.
 package main
 
 import (
@@ -24,7 +24,9 @@ var (
 	durationsPath   = flag.String("durations", "", "file with the durations of an earlier run, which order the jobs")
 	outputDirectory = flag.String("output", "", "existing directory for the logs, "+durationsName+" and "+failuresName)
 	jobTimeout      = flag.Duration("timeout", 45*time.Minute, "time after which a job is terminated, and fails")
-	maxDelay        = flag.Duration("max-delay", 0, "total time for which jobs wait while the hypervisor steals CPU time")
+
+	contentionTimeout = flag.Duration("contention-timeout", 0,
+		"time from the start in which jobs wait, or are aborted, while the hypervisor steals CPU time")
 )
 
 func main() {
@@ -47,12 +49,17 @@ func runQueue() error {
 	defer stop()
 	runner := runner{outputDirectory: *outputDirectory, timeout: *jobTimeout}
 	gate := contentionGate{
-		remainingDelay: *maxDelay, sampleStart: readCoreTimes(cores),
+		deadline: time.Now().Add(*contentionTimeout), sampleStart: readCoreTimes(cores),
 		readTimes: func() coreTimes { return readCoreTimes(cores) }, loadCores: loadCores,
+		waitForPause: func(ctx context.Context, cores []int) bool {
+			return waitForPause(ctx, func() []time.Duration { return readStolenTimes(cores) })
+		},
 	}
 	waitForStart := func(cores []int) { gate.waitUntilQuiet(ctx, cores) }
 	failedCount := scheduleJobs(jobs, cores, waitForStart, func(current job, cores []int) bool {
-		return runner.runJob(ctx, current, cores)
+		return gate.runToVerdict(ctx, cores, func(waitForPause func(context.Context) bool) verdict {
+			return runner.runJob(ctx, current, cores, waitForPause)
+		}) == verdictPassed
 	})
 	if failedCount > 0 {
 		return fmt.Errorf("%d of %d jobs failed", failedCount, len(jobs))

@@ -21,8 +21,6 @@ const (
 	failuresName = "failures.txt"
 	// coresVariable tells a job its cores, separated by commas.
 	coresVariable = "JOB_CORES"
-	// cleanupTimeout is the time between SIGTERM and SIGKILL, in which a test deletes its network namespaces.
-	cleanupTimeout = 15 * time.Second
 )
 
 var (
@@ -37,22 +35,37 @@ type runner struct {
 	timeout         time.Duration
 }
 
-func (r runner) runJob(ctx context.Context, current job, cores []int) (passed bool) {
+// verdict is the result of one start of a job.
+type verdict int
+
+const (
+	verdictFailed verdict = iota
+	verdictPassed
+	// verdictAborted is that of a job that was stopped before it had passed or printed a failure.
+	verdictAborted
+)
+
+// runJob aborts the job if waitForPause returns true while it runs.
+func (r runner) runJob(ctx context.Context, current job, cores []int, waitForPause func(context.Context) bool) verdict {
 	if ctx.Err() != nil {
-		return false
+		return verdictFailed
 	}
 	coreList := strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
 	startedAt, startTimes := time.Now(), readCoreTimes(cores)
-	output, err := r.executeCommand(ctx, current, coreList)
+	output, err := r.executeCommand(ctx, current, coreList, waitForPause)
 	seconds := int(time.Since(startedAt).Round(time.Second).Seconds())
 	usage := readCoreTimes(cores).formatUsage(startTimes, time.Since(startedAt))
+	if errors.Is(err, errPaused) {
+		log.Printf("stop %4d s  %s  [cores %s: %s]: %v", seconds, current.name, coreList, usage, errPaused)
+		return verdictAborted
+	}
 	if err == nil && !current.expectedOutput.Match(output) {
 		err = fmt.Errorf("no test ran: the output does not match %q", current.expectedOutput)
 	}
 	err = errors.Join(err, r.appendText(durationsName, fmt.Sprintf("%d\t%s\n", seconds, current.name)))
 	if err == nil {
 		log.Printf("ok   %4d s  %s  [cores %s: %s]", seconds, current.name, coreList, usage)
-		return true
+		return verdictPassed
 	}
 	log.Printf("FAIL %4d s  %s  [cores %s: %s]: %v", seconds, current.name, coreList, usage, err)
 	report := fmt.Sprintf("=== Output of %s\n%s\n=== Failed: %[1]s: %[3]v\n=== Repeat it on %d cores with: %s\n\n",
@@ -60,11 +73,13 @@ func (r runner) runJob(ctx context.Context, current job, cores []int) (passed bo
 	if err := r.appendText(failuresName, report); err != nil {
 		log.Print(err, "\n", report)
 	}
-	return false
+	return verdictFailed
 }
 
 // executeCommand returns the standard output and the standard error, which also stay in a log file.
-func (r runner) executeCommand(ctx context.Context, current job, coreList string) (output []byte, err error) {
+func (r runner) executeCommand(
+	ctx context.Context, current job, coreList string, waitForPause func(context.Context) bool,
+) (output []byte, err error) {
 	// With a file instead of a pipe, a leaked child process does not delay the end of the job.
 	logFile, err := os.CreateTemp(
 		r.outputDirectory, fmt.Sprintf("%.100s-*.log", nonWordPattern.ReplaceAllString(current.name, "-")),
@@ -75,19 +90,35 @@ func (r runner) executeCommand(ctx context.Context, current job, coreList string
 	defer logFile.Close()
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	go func() {
+		if waitForPause(ctx) {
+			if output, err := os.ReadFile(logFile.Name()); err == nil && !failurePattern.Match(output) {
+				abort(errPaused)
+			}
+		}
+	}()
 	command := exec.CommandContext(ctx, "taskset", "-c", coreList, "bash", "-euo", "pipefail", "-c", current.command)
 	command.Env = append(os.Environ(), coresVariable+"="+coreList)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
-	command.WaitDelay = cleanupTimeout
-	runErr := command.Run()
-	if command.Process != nil {
-		// A leaked process would compete with the next job on these cores. The call fails if there is none.
-		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+	// A job that exits before its cancellation keeps its result.
+	var cancelCause error
+	command.Cancel = func() (err error) {
+		if err = terminateJob(command.Process.Pid); err == nil {
+			cancelCause = context.Cause(ctx)
+		}
+		return err
 	}
+	if err := command.Start(); err != nil {
+		return nil, errors.Join(err, context.Cause(ctx))
+	}
+	runErr := command.Wait()
+	// A leaked process would compete with the next job on these cores. The call fails if there is none.
+	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
 	output, err = os.ReadFile(logFile.Name())
-	return output, errors.Join(runErr, ctx.Err(), err)
+	return output, errors.Join(runErr, cancelCause, err)
 }
 
 func (r runner) appendText(name, text string) error {

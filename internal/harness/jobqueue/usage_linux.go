@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"time"
 )
@@ -20,21 +19,44 @@ type coreTimes struct {
 
 // readCoreTimes returns zero times if /proc/stat is unreadable.
 func readCoreTimes(cores []int) coreTimes {
-	content, _ := os.ReadFile("/proc/stat")
-	return parseCoreTimes(string(content), cores)
+	return sumCoreTimes(readTimesByCore(), cores)
 }
 
-func parseCoreTimes(content string, cores []int) (times coreTimes) {
+// readStolenTimes returns the stolen time of each of the cores.
+func readStolenTimes(cores []int) (stolenTimes []time.Duration) {
+	timesByCore := readTimesByCore()
+	for _, core := range cores {
+		stolenTimes = append(stolenTimes, timesByCore[core].stolen)
+	}
+	return stolenTimes
+}
+
+func readTimesByCore() map[int]coreTimes {
+	content, _ := os.ReadFile("/proc/stat")
+	return parseTimesByCore(string(content))
+}
+
+func parseTimesByCore(content string) map[int]coreTimes {
+	timesByCore := map[int]coreTimes{}
 	for line := range strings.Lines(content) {
 		var core int
 		var user, nice, system, idle, iowait, irq, softirq, steal time.Duration
 		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d",
 			&core, &user, &nice, &system, &idle, &iowait, &irq, &softirq, &steal)
 		// The line without a core number is the total.
-		if err == nil && !strings.HasPrefix(line, "cpu ") && slices.Contains(cores, core) {
-			times.busy += (user + nice + system + irq + softirq) * tickDuration
-			times.stolen += steal * tickDuration
+		if err == nil && !strings.HasPrefix(line, "cpu ") {
+			timesByCore[core] = coreTimes{
+				busy: (user + nice + system + irq + softirq) * tickDuration, stolen: steal * tickDuration,
+			}
 		}
+	}
+	return timesByCore
+}
+
+func sumCoreTimes(timesByCore map[int]coreTimes, cores []int) (times coreTimes) {
+	for _, core := range cores {
+		times.busy += timesByCore[core].busy
+		times.stolen += timesByCore[core].stolen
 	}
 	return times
 }
