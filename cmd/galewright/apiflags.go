@@ -95,3 +95,7 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	group.AddCommand(subcommands...)
 	return group
 }
+
+func addTenantFlag(command *cobra.Command, tenant *string) {
+	command.Flags().StringVar(tenant, "tenant", "", "`NAME` of the tenant (default: that of the API key, if it has one)")
+}

@@ -11,10 +11,12 @@ import (
 )
 
 func newCallsCommand() *cobra.Command {
+	var tenant string
 	list := configureAPICommand(&cobra.Command{Use: "list", Short: "List calls", Args: cobra.NoArgs}, display.WriteCalls,
 		func(ctx context.Context, client *api.Client, _ []string) (api.CallPage, error) {
-			return client.ListAllCalls(ctx)
+			return client.ListAllCalls(ctx, tenant)
 		})
+	addTenantFlag(list, &tenant)
 	remove := configureAPICommand(
 		&cobra.Command{Use: "remove CALL PARTICIPANT", Short: "Remove a participant by their ID", Args: cobra.ExactArgs(2)},
 		display.WriteCall,
@@ -41,6 +43,7 @@ func newCreateCallCommand() *cobra.Command {
 	}
 	var request api.CreateCallRequest
 	flags, lifetime := command.Flags(), addLifetimeFlag(command)
+	addTenantFlag(command, &request.Tenant)
 	flags.StringVar(&request.Topology, "topology", "",
 		"direct, for two people and encrypted end to end; sfu, for up to eight; or auto, which switches between them (default: direct, or sfu with --record)")
 	flags.BoolVar(&request.Recording, "record", false, "record the call from its start")

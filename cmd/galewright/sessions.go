@@ -73,21 +73,25 @@ func newCreateSessionCommand() *cobra.Command {
 		Short: "Create a session, by default with a random ID, and both tokens",
 		Args:  cobra.MaximumNArgs(1),
 	}
+	var request api.CreateSessionRequest
 	lifetime := addLifetimeFlag(command)
+	addTenantFlag(command, &request.Tenant)
 	return configureAPICommand(
 		command,
 		display.WriteCreatedSession,
 		func(ctx context.Context, client *api.Client, args []string) (api.CreatedSession, error) {
-			if len(args) == 0 {
-				return client.CreateSession(ctx, api.GenerateSessionID(), *lifetime)
+			if request.ID, request.TokenLifetimeSeconds = api.GenerateSessionID(), new(int64(lifetime.Seconds())); len(args) > 0 {
+				request.ID = args[0]
 			}
-			return client.CreateSession(ctx, args[0], *lifetime)
+			return api.Call[api.CreatedSession](ctx, client, http.MethodPost, "/v1/sessions", request)
 		},
 	)
 }
 
 func newListSessionsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List or search sessions", Args: cobra.NoArgs}
+	var tenant string
+	addTenantFlag(command, &tenant)
 	flags := command.Flags()
 	statuses := flags.StringSlice("status", nil,
 		"only these `statuses`: connecting, healthy, recovering, degraded, absent, paused, ended")
@@ -99,7 +103,7 @@ func newListSessionsCommand() *cobra.Command {
 	frozenWithin := flags.Duration("frozen-within", 0, "only sessions that were frozen this recently")
 	listSessions := func(ctx context.Context, client *api.Client, _ []string) (api.SessionPage, error) {
 		filter := url.Values{
-			"status": *statuses, "search": {*search}, "subject": {*subject}, "order": {*order},
+			"status": *statuses, "search": {*search}, "subject": {*subject}, "order": {*order}, "tenant": {tenant},
 			"min_freeze_ms": {fmt.Sprint(minFreeze.Milliseconds())},
 		}
 		if *frozenWithin != 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/galewright/galewright/internal/server/relay"
 	"github.com/galewright/galewright/internal/server/sfu"
 	"github.com/galewright/galewright/internal/server/signaling"
+	"github.com/galewright/galewright/internal/server/tenant"
 )
 
 // StartSignaling calls [signaling.Start] and serves the node, which the caller must
@@ -32,11 +33,12 @@ func (s *Server) StartSignaling(config signaling.Config) (*signaling.Node, error
 	}
 	s.addAPIRoutes(
 		handler.Config{
-			Node:      node,
-			NodeID:    config.ID,
-			ClusterID: config.ClusterID,
-			TokenKeys: config.Keys,
-			Logger:    s.config.Logger,
+			Node:         node,
+			NodeID:       config.ID,
+			ClusterID:    config.ClusterID,
+			TokenKeys:    config.Keys,
+			Logger:       s.config.Logger,
+			GetCallLimit: func(owner tenant.Name) int { return s.credentials.Load().tenants[owner].CallLimit },
 		},
 	)
 	s.startServing(func() error {

@@ -103,7 +103,7 @@ func TestSchemasHaveExactlyTheFieldsOfTheGoTypes(t *testing.T) {
 		api.Error{}, api.Token{}, api.CreatedSession{}, api.SessionSummary{}, api.SessionPage{}, api.Session{},
 		api.Record{}, api.Peer{}, api.Path{},
 		api.Attempt{}, api.Transfer{}, api.Cluster{}, api.SignalingNode{}, api.Shard{}, api.Relay{}, api.History{},
-		api.Sample{}, api.Event{}, api.EventData{},
+		api.Sample{}, api.Event{}, api.EventData{}, api.Usage{}, api.RelayedBytes{},
 		api.Freeze{}, api.FreezeRoute{}, api.FreezeSummary{}, api.FreezeMinute{}, api.FreezeGroup{}, api.ShardBackup{},
 		api.FreezeFigures{}, api.FrozenCall{}, api.CallRecord{}, api.CallPage{}, api.Participant{}, api.NewParticipant{}, api.Invitations{}, api.SFU{},
 		api.StoredFile{}, catalog.Sender{}, api.FilePage{}, api.FileDeletion{},

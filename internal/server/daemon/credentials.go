@@ -17,7 +17,8 @@ import (
 
 // credentials holds a node's certificates and secrets. A certificate that is not configured is nil.
 type credentials struct {
-	paths secretPaths
+	paths   secretPaths
+	tenants tenantSettings
 
 	identity          keys.Identity
 	publicCertificate *tls.Certificate
@@ -39,6 +40,9 @@ func (c *config) readCredentials() error {
 		readSecrets("webhook-secret", paths.webhookSecrets, &secrets.WebhookSecrets),
 	)
 	if err != nil {
+		return err
+	}
+	if secrets.Tenants, err = c.credentials.tenants.readTenants(); err != nil {
 		return err
 	}
 	if _, err := webhook.NewSigner(secrets.WebhookSecrets); err != nil {

@@ -53,6 +53,7 @@ func (c *config) defineSignalingSettings() {
 	settings.AddList(set, &paths.readOnlyKeys, "read-only-key", "", set.ParsePath,
 		"`FILE` of each API key for GET requests and the console").
 		MarkReloadable()
+	c.credentials.tenants.defineSettings(set)
 	settings.Add(
 		set,
 		&c.signaling.webhookURL,

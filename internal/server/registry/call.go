@@ -157,16 +157,17 @@ func (r *Registry) addParticipants(call *Call, added []*CallParticipant, command
 	}
 	result := applied
 	for _, participant := range call.Participants[previousCount:] {
-		if call.Version, r.calls[call.Id] = call.Version+1, call; r.HasSession(participant.SessionId) {
-			continue
+		if call.Version, r.calls[call.Id] = call.Version+1, call; !r.HasSession(participant.SessionId) {
+			leg := r.buildSession(participant.SessionId, command)
+			if leg.CallId = call.Id; call.Topology != Topology_TOPOLOGY_DIRECT {
+				leg.SfuRole, leg.Legs = participant.Role.Other(), &wire.CallLegs{Version: leg.Version}
+			}
+			r.addSession(leg)
 		}
-		leg := r.buildSession(participant.SessionId, command)
-		if leg.CallId = call.Id; call.Topology != Topology_TOPOLOGY_DIRECT {
-			leg.SfuRole, leg.Legs = participant.Role.Other(), &wire.CallLegs{Version: leg.Version}
-		}
-		r.addSession(leg)
-		result.SweptSessionIDs = append(result.SweptSessionIDs, leg.Id)
+		r.inviteParticipant(participant)
+		result.SweptSessionIDs = append(result.SweptSessionIDs, participant.SessionId)
 	}
+	result.SweptSessionIDs = slices.Compact(result.SweptSessionIDs)
 	return result
 }
 

@@ -72,6 +72,10 @@ type Command struct {
 	SetLongAdmissionLease *bool `protobuf:"varint,91,opt,name=set_long_admission_lease,json=setLongAdmissionLease,proto3,oneof" json:"setLongAdmissionLease,omitempty"`
 	// From format 5, without a session_id.
 	ChangeCall *CallChange `protobuf:"bytes,80,opt,name=change_call,json=changeCall,proto3" json:"changeCall,omitempty"`
+	// From format 5. They may accompany any operation, and apply before it.
+	RelayTotals []*RelayTotal `protobuf:"bytes,210,rep,name=relay_totals,json=relayTotals,proto3" json:"relayTotals,omitempty"`
+	// From format 5, with create.
+	Invitation *Invitation `protobuf:"bytes,211,opt,name=invitation,proto3" json:"invitation,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -288,6 +292,55 @@ func (x *Command) GetChangeCall() *CallChange {
 		return x.ChangeCall
 	}
 	return nil
+}
+
+func (x *Command) GetRelayTotals() []*RelayTotal {
+	if x != nil {
+		return x.RelayTotals
+	}
+	return nil
+}
+
+func (x *Command) GetInvitation() *Invitation {
+	if x != nil {
+		return x.Invitation
+	}
+	return nil
+}
+
+// The bytes that a relay has sent on a path since its creation.
+type RelayTotal struct {
+	unknownFields []byte
+	SessionId     string `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
+	PathId        uint32 `protobuf:"varint,2,opt,name=path_id,json=pathId,proto3" json:"pathId,omitempty"`
+	TotalBytes    uint64 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"totalBytes,omitempty"`
+}
+
+func (x *RelayTotal) Reset() {
+	*x = RelayTotal{}
+}
+
+func (*RelayTotal) ProtoMessage() {}
+
+func (x *RelayTotal) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *RelayTotal) GetPathId() uint32 {
+	if x != nil {
+		return x.PathId
+	}
+	return 0
+}
+
+func (x *RelayTotal) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
 }
 
 // Changes one call and its sessions atomically. Exactly one operation is set, and repeating it changes nothing.
@@ -796,6 +849,8 @@ func (m *Command) CloneVT() *Command {
 	r.SetAdmissionShard = protobuf_go_lite.ClonePtr(m.SetAdmissionShard)
 	r.SetLongAdmissionLease = protobuf_go_lite.ClonePtr(m.SetLongAdmissionLease)
 	r.ChangeCall = protobuf_go_lite.CloneVTValue(m.ChangeCall)
+	r.RelayTotals = protobuf_go_lite.CloneVTSlice(m.RelayTotals)
+	r.Invitation = protobuf_go_lite.CloneVTValue(m.Invitation)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -803,6 +858,24 @@ func (m *Command) CloneVT() *Command {
 }
 
 func (m *Command) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *RelayTotal) CloneVT() *RelayTotal {
+	if m == nil {
+		return (*RelayTotal)(nil)
+	}
+	r := new(RelayTotal)
+	r.SessionId = m.SessionId
+	r.PathId = m.PathId
+	r.TotalBytes = m.TotalBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *RelayTotal) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1053,11 +1126,42 @@ func (this *Command) EqualVT(that *Command) bool {
 	if !protobuf_go_lite.EqualPtr(this.SetLongAdmissionLease, that.SetLongAdmissionLease) {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.RelayTotals, that.RelayTotals, func() *RelayTotal { return &RelayTotal{} }) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Invitation, that.Invitation) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Command) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Command)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RelayTotal) EqualVT(that *RelayTotal) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SessionId != that.SessionId {
+		return false
+	}
+	if this.PathId != that.PathId {
+		return false
+	}
+	if this.TotalBytes != that.TotalBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RelayTotal) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*RelayTotal)
 	if !ok {
 		return false
 	}
@@ -1342,6 +1446,32 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Invitation != nil {
+		size, err := m.Invitation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9a
+	}
+	if len(m.RelayTotals) > 0 {
+		for iNdEx := len(m.RelayTotals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RelayTotals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.SetLongAdmissionLease != nil {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, *m.SetLongAdmissionLease)
 		i--
@@ -1572,6 +1702,53 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RelayTotal) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RelayTotal) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RelayTotal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TotalBytes != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TotalBytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.PathId != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PathId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.SessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SessionId)
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2149,6 +2326,27 @@ func (m *Command) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintPtr(2, m.SetAdmissionShard)
 	n += protobuf_go_lite.SizeBoolPtr(2, m.SetLongAdmissionLease)
+	for _, e := range m.RelayTotals {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.Invitation != nil {
+		l = m.Invitation.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RelayTotal) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SessionId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PathId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TotalBytes)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2680,6 +2878,104 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v)
 			m.SetLongAdmissionLease = &b
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayTotals", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RelayTotals = append(m.RelayTotals, &RelayTotal{})
+			if err := m.RelayTotals[len(m.RelayTotals)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Invitation", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Invitation == nil {
+				m.Invitation = &Invitation{}
+			}
+			if err := m.Invitation.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RelayTotal) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RelayTotal: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RelayTotal: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SessionId = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathId", wireType)
+			}
+			m.PathId = 0
+			m.PathId, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalBytes", wireType)
+			}
+			m.TotalBytes = 0
+			m.TotalBytes, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

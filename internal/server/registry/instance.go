@@ -74,6 +74,7 @@ func (m *mutation) registerInstance(command *RegisterInstance) Result {
 	}
 	m.markActive(role)
 	m.recordJoin(role, instance)
+	m.beginAttendance(role, command.Subject)
 	m.markChanged(&participant.Version)
 	return applied
 }

@@ -178,6 +178,6 @@ func (m *mutation) endSession(reason wire.Reason) {
 		m.endTransfer(transfer)
 	}
 	m.pruneTransfers()
-	m.recordEvent(&Event{Kind: EventKind_SESSION_ENDED, Reason: reason})
+	m.recordEvent(&Event{Kind: EventKind_SESSION_ENDED, Reason: reason, Usage: m.finishUsage(reason)})
 	m.recordDepartures()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -40,13 +41,16 @@ func (s *Session) IsSettled() bool {
 	return s.HasEnded() && !slices.ContainsFunc(s.Transfers, func(t *wire.Transfer) bool { return !t.State.IsTerminal() })
 }
 
-// GetSite returns the site label of the technician's token, or else of the expert's.
-func (s *Session) GetSite() string { return cmp.Or(s.Field.GetSite(), s.Expert.GetSite()) }
+// GetSite returns the site label of the technician's token, or else of the expert's or of the invitation.
+func (s *Session) GetSite() string {
+	return cmp.Or(s.Field.GetSite(), s.Expert.GetSite(), s.Invitation.GetSite())
+}
 
 // BuildRow returns the session's row in a listing, without a freeze.
 func (s *Session) BuildRow(status wire.Status) sessionindex.Row {
 	return sessionindex.Row{
-		ID: s.Id, Status: uint8(status), FieldSubject: s.Field.GetSubject(), ExpertSubject: s.Expert.GetSubject(), Site: s.GetSite(),
+		ID: s.Id, CallID: s.CallId, Status: uint8(status), FieldSubject: s.Field.GetSubject(), ExpertSubject: s.Expert.GetSubject(), Site: s.GetSite(),
+		InvitedSubjects: strings.Join(s.ListAbsentInvitees(), "\n"),
 		LongestFreezeMs: s.GetLongestFreezeMs(), FrozenMs: uint32(min(s.Freezes.GetTotalMs(), math.MaxUint32)),
 	}
 }

@@ -91,6 +91,7 @@ func (m *mutation) rebuildPaths(command *PeerRequest, admitsInstance bool) {
 func (m *mutation) activatePath(pathID, evidenceID uint32) {
 	active := m.grant.FindPath(wire.PathID(pathID))
 	m.grant.ActivePath, m.grant.PreferredPath = pathID, pathID
+	m.recordActivation(active)
 	spares := map[wire.PathKind]*wire.Path{}
 	for _, path := range m.grant.Paths {
 		isSecondStandby := !m.rules.keepsOneStandby && path != active && path.Kind == wire.PathKind_RELAY && !path.Retired

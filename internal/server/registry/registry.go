@@ -149,6 +149,7 @@ func (r *Registry) Apply(encoded []byte) any {
 	}
 	r.format, r.commandTimeMs = max(r.format, format(command.FormatVersion)), command.TimeMs
 	r.preparation.invalidateEncodings(command)
+	r.applyRelayTotals(command)
 	result := r.executeCommand(command)
 	r.encodeIdleSessions(idleChecksPerCommand)
 	if result.Code == wire.Result_APPLIED && command.Sweep == nil && command.ChangeCall == nil {
@@ -205,7 +206,7 @@ func (r *Registry) executeCommand(command *Command) Result {
 func (r *Registry) buildSession(id string, command *Command) *Session {
 	session := &Session{
 		Id: id, Version: 1, Grant: &wire.Grant{Version: 1},
-		CreatedAtMs: command.TimeMs, ActiveClockMs: r.clockMs, MinTokenIssuedAt: r.findMinTokenIssuedAt(id),
+		CreatedAtMs: command.TimeMs, ActiveClockMs: r.clockMs, MinTokenIssuedAt: r.findMinTokenIssuedAt(id), Invitation: command.Invitation,
 	}
 	if !command.getRules().ignoresClocks {
 		session.CreatedClockId = command.ClockId

@@ -33,6 +33,8 @@ type formatRules struct {
 	hasNoCalls bool
 	// Before format 5, in attempts.
 	rejectsTicketPaths bool
+	// Before format 5, in webhooks.
+	omitsUsage bool
 }
 
 var rulesByFormat = func() (table [FormatVersion + 1]formatRules) {
@@ -77,6 +79,7 @@ func buildRules(f format) formatRules {
 		forgetsFreezeLosses:      f < format5,
 		omitsRequiredGeneration:  f < format5,
 		hasNoCalls:               f < format5,
+		omitsUsage:               f < format5,
 		rejectsTicketPaths:       f < format5,
 		ordersStartsByWallClock:  f < format5,
 		arbitratesFreezes:        f < format5,

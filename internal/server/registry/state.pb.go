@@ -382,6 +382,10 @@ type Session struct {
 	IsSecondaryLeg bool `protobuf:"varint,141,opt,name=is_secondary_leg,json=isSecondaryLeg,proto3" json:"isSecondaryLeg,omitempty"`
 	// What the completed uploads count toward the participant's quota, in bytes.
 	UsedQuota uint64 `protobuf:"varint,190,opt,name=used_quota,json=usedQuota,proto3" json:"usedQuota,omitempty"`
+	// From format 5, while the session is live and the cluster sends webhooks.
+	Meter *UsageMeter `protobuf:"bytes,210,opt,name=meter,proto3" json:"meter,omitempty"`
+	// From format 5.
+	Invitation *Invitation `protobuf:"bytes,211,opt,name=invitation,proto3" json:"invitation,omitempty"`
 }
 
 func (x *Session) Reset() {
@@ -642,6 +646,238 @@ func (x *Session) GetUsedQuota() uint64 {
 	return 0
 }
 
+func (x *Session) GetMeter() *UsageMeter {
+	if x != nil {
+		return x.Meter
+	}
+	return nil
+}
+
+func (x *Session) GetInvitation() *Invitation {
+	if x != nil {
+		return x.Invitation
+	}
+	return nil
+}
+
+// The claims of the tokens that were issued with a session, by which a search finds it before anybody joins.
+type Invitation struct {
+	unknownFields []byte
+	FieldSubject  string `protobuf:"bytes,1,opt,name=field_subject,json=fieldSubject,proto3" json:"fieldSubject,omitempty"`
+	ExpertSubject string `protobuf:"bytes,2,opt,name=expert_subject,json=expertSubject,proto3" json:"expertSubject,omitempty"`
+	Site          string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+}
+
+func (x *Invitation) Reset() {
+	*x = Invitation{}
+}
+
+func (*Invitation) ProtoMessage() {}
+
+func (x *Invitation) GetFieldSubject() string {
+	if x != nil {
+		return x.FieldSubject
+	}
+	return ""
+}
+
+func (x *Invitation) GetExpertSubject() string {
+	if x != nil {
+		return x.ExpertSubject
+	}
+	return ""
+}
+
+func (x *Invitation) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+// What one or several sessions have used.
+type Usage struct {
+	unknownFields []byte
+	// Both are 0 if nobody has joined.
+	FirstJoinAtMs int64  `protobuf:"varint,1,opt,name=first_join_at_ms,json=firstJoinAtMs,proto3" json:"firstJoinAtMs,omitempty"`
+	LastLeaveAtMs int64  `protobuf:"varint,2,opt,name=last_leave_at_ms,json=lastLeaveAtMs,proto3" json:"lastLeaveAtMs,omitempty"`
+	JoinCount     uint32 `protobuf:"varint,3,opt,name=join_count,json=joinCount,proto3" json:"joinCount,omitempty"`
+	// The sum of the attendances that have ended.
+	ParticipantMs uint64 `protobuf:"varint,4,opt,name=participant_ms,json=participantMs,proto3" json:"participantMs,omitempty"`
+	// Bytes that relays have sent: on a path in use, before and after a direct path had carried the session, and on a spare path.
+	NoDirectPathBytes     uint64 `protobuf:"varint,5,opt,name=no_direct_path_bytes,json=noDirectPathBytes,proto3" json:"noDirectPathBytes,omitempty"`
+	DirectPathFailedBytes uint64 `protobuf:"varint,6,opt,name=direct_path_failed_bytes,json=directPathFailedBytes,proto3" json:"directPathFailedBytes,omitempty"`
+	StandbyBytes          uint64 `protobuf:"varint,7,opt,name=standby_bytes,json=standbyBytes,proto3" json:"standbyBytes,omitempty"`
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) GetFirstJoinAtMs() int64 {
+	if x != nil {
+		return x.FirstJoinAtMs
+	}
+	return 0
+}
+
+func (x *Usage) GetLastLeaveAtMs() int64 {
+	if x != nil {
+		return x.LastLeaveAtMs
+	}
+	return 0
+}
+
+func (x *Usage) GetJoinCount() uint32 {
+	if x != nil {
+		return x.JoinCount
+	}
+	return 0
+}
+
+func (x *Usage) GetParticipantMs() uint64 {
+	if x != nil {
+		return x.ParticipantMs
+	}
+	return 0
+}
+
+func (x *Usage) GetNoDirectPathBytes() uint64 {
+	if x != nil {
+		return x.NoDirectPathBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetDirectPathFailedBytes() uint64 {
+	if x != nil {
+		return x.DirectPathFailedBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetStandbyBytes() uint64 {
+	if x != nil {
+		return x.StandbyBytes
+	}
+	return 0
+}
+
+type UsageMeter struct {
+	unknownFields []byte
+	Usage         *Usage `protobuf:"bytes,1,opt,name=usage,proto3" json:"usage,omitempty"`
+	// At most one for each role.
+	Attendances       []*Attendance  `protobuf:"bytes,2,rep,name=attendances,proto3" json:"attendances,omitempty"`
+	Paths             []*MeteredPath `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	HasUsedDirectPath bool           `protobuf:"varint,4,opt,name=has_used_direct_path,json=hasUsedDirectPath,proto3" json:"hasUsedDirectPath,omitempty"`
+}
+
+func (x *UsageMeter) Reset() {
+	*x = UsageMeter{}
+}
+
+func (*UsageMeter) ProtoMessage() {}
+
+func (x *UsageMeter) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *UsageMeter) GetAttendances() []*Attendance {
+	if x != nil {
+		return x.Attendances
+	}
+	return nil
+}
+
+func (x *UsageMeter) GetPaths() []*MeteredPath {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *UsageMeter) GetHasUsedDirectPath() bool {
+	if x != nil {
+		return x.HasUsedDirectPath
+	}
+	return false
+}
+
+// A person who has joined and has not left.
+type Attendance struct {
+	unknownFields []byte
+	Role          wire.Role `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
+	Subject       string    `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	JoinedAtMs    int64     `protobuf:"varint,3,opt,name=joined_at_ms,json=joinedAtMs,proto3" json:"joinedAtMs,omitempty"`
+}
+
+func (x *Attendance) Reset() {
+	*x = Attendance{}
+}
+
+func (*Attendance) ProtoMessage() {}
+
+func (x *Attendance) GetRole() wire.Role {
+	if x != nil {
+		return x.Role
+	}
+	return wire.Role(0)
+}
+
+func (x *Attendance) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Attendance) GetJoinedAtMs() int64 {
+	if x != nil {
+		return x.JoinedAtMs
+	}
+	return 0
+}
+
+// A relay path, as of the newest total that Usage includes.
+type MeteredPath struct {
+	unknownFields []byte
+	Id            uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	TotalBytes    uint64 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"totalBytes,omitempty"`
+	IsInUse       bool   `protobuf:"varint,3,opt,name=is_in_use,json=isInUse,proto3" json:"isInUse,omitempty"`
+}
+
+func (x *MeteredPath) Reset() {
+	*x = MeteredPath{}
+}
+
+func (*MeteredPath) ProtoMessage() {}
+
+func (x *MeteredPath) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MeteredPath) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *MeteredPath) GetIsInUse() bool {
+	if x != nil {
+		return x.IsInUse
+	}
+	return false
+}
+
 // A set of sessions, from format 5. It ends with its last participant, and is deleted with its last session.
 type Call struct {
 	unknownFields []byte
@@ -662,6 +898,8 @@ type Call struct {
 	HasOutdatedLegs bool `protobuf:"varint,141,opt,name=has_outdated_legs,json=hasOutdatedLegs,proto3" json:"hasOutdatedLegs,omitempty"`
 	// That of the cluster. The IDs of secondary legs must map to the call's shard.
 	ShardCount uint32 `protobuf:"varint,142,opt,name=shard_count,json=shardCount,proto3" json:"shardCount,omitempty"`
+	// The sum of the sessions that have ended.
+	Usage *Usage `protobuf:"bytes,210,opt,name=usage,proto3" json:"usage,omitempty"`
 	// In the order of time. Only the last may lack its stop.
 	RecordingPeriods []*RecordingPeriod `protobuf:"bytes,160,rep,name=recording_periods,json=recordingPeriods,proto3" json:"recordingPeriods,omitempty"`
 	// The time of the latest rollback, or 0. No earlier token opens the call's files.
@@ -742,6 +980,13 @@ func (x *Call) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *Call) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
 }
 
 func (x *Call) GetRecordingPeriods() []*RecordingPeriod {
@@ -1520,6 +1765,8 @@ type Event struct {
 	CallId string `protobuf:"bytes,80,opt,name=call_id,json=callId,proto3" json:"callId,omitempty"`
 	// With PARTICIPANT_JOINED and PARTICIPANT_LEFT.
 	Participant *CallParticipant `protobuf:"bytes,81,opt,name=participant,proto3" json:"participant,omitempty"`
+	// With the SESSION_ENDED of a session without a call, and of the last session of a call.
+	Usage *Usage `protobuf:"bytes,210,opt,name=usage,proto3" json:"usage,omitempty"`
 }
 
 func (x *Event) Reset() {
@@ -1608,6 +1855,13 @@ func (x *Event) GetCallId() string {
 func (x *Event) GetParticipant() *CallParticipant {
 	if x != nil {
 		return x.Participant
+	}
+	return nil
+}
+
+func (x *Event) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
 	}
 	return nil
 }
@@ -1716,6 +1970,8 @@ func (m *Session) CloneVT() *Session {
 	r.LostCancellations = protobuf_go_lite.CloneSlice(m.LostCancellations)
 	r.ApprovedTransfers = protobuf_go_lite.CloneSlice(m.ApprovedTransfers)
 	r.Legs = protobuf_go_lite.CloneVTValue(m.Legs)
+	r.Meter = protobuf_go_lite.CloneVTValue(m.Meter)
+	r.Invitation = protobuf_go_lite.CloneVTValue(m.Invitation)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1723,6 +1979,101 @@ func (m *Session) CloneVT() *Session {
 }
 
 func (m *Session) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Invitation) CloneVT() *Invitation {
+	if m == nil {
+		return (*Invitation)(nil)
+	}
+	r := new(Invitation)
+	r.FieldSubject = m.FieldSubject
+	r.ExpertSubject = m.ExpertSubject
+	r.Site = m.Site
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Invitation) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Usage) CloneVT() *Usage {
+	if m == nil {
+		return (*Usage)(nil)
+	}
+	r := new(Usage)
+	r.FirstJoinAtMs = m.FirstJoinAtMs
+	r.LastLeaveAtMs = m.LastLeaveAtMs
+	r.JoinCount = m.JoinCount
+	r.ParticipantMs = m.ParticipantMs
+	r.NoDirectPathBytes = m.NoDirectPathBytes
+	r.DirectPathFailedBytes = m.DirectPathFailedBytes
+	r.StandbyBytes = m.StandbyBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Usage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *UsageMeter) CloneVT() *UsageMeter {
+	if m == nil {
+		return (*UsageMeter)(nil)
+	}
+	r := new(UsageMeter)
+	r.HasUsedDirectPath = m.HasUsedDirectPath
+	r.Usage = protobuf_go_lite.CloneVTValue(m.Usage)
+	r.Attendances = protobuf_go_lite.CloneVTSlice(m.Attendances)
+	r.Paths = protobuf_go_lite.CloneVTSlice(m.Paths)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *UsageMeter) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Attendance) CloneVT() *Attendance {
+	if m == nil {
+		return (*Attendance)(nil)
+	}
+	r := new(Attendance)
+	r.Role = m.Role
+	r.Subject = m.Subject
+	r.JoinedAtMs = m.JoinedAtMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Attendance) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *MeteredPath) CloneVT() *MeteredPath {
+	if m == nil {
+		return (*MeteredPath)(nil)
+	}
+	r := new(MeteredPath)
+	r.Id = m.Id
+	r.TotalBytes = m.TotalBytes
+	r.IsInUse = m.IsInUse
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *MeteredPath) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1742,6 +2093,7 @@ func (m *Call) CloneVT() *Call {
 	r.Participants = protobuf_go_lite.CloneVTSlice(m.Participants)
 	r.Sfu = protobuf_go_lite.CloneVTValue(m.Sfu)
 	r.StandbySfu = protobuf_go_lite.CloneVTValue(m.StandbySfu)
+	r.Usage = protobuf_go_lite.CloneVTValue(m.Usage)
 	r.RecordingPeriods = protobuf_go_lite.CloneVTSlice(m.RecordingPeriods)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2008,6 +2360,7 @@ func (m *Event) CloneVT() *Event {
 	r.Transfer = protobuf_go_lite.CloneVTValue(m.Transfer)
 	r.Freeze = protobuf_go_lite.CloneVTValue(m.Freeze)
 	r.Participant = protobuf_go_lite.CloneVTValue(m.Participant)
+	r.Usage = protobuf_go_lite.CloneVTValue(m.Usage)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2234,11 +2587,157 @@ func (this *Session) EqualVT(that *Session) bool {
 	if this.UsedQuota != that.UsedQuota {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Meter, that.Meter) {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Invitation, that.Invitation) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Session) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Session)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Invitation) EqualVT(that *Invitation) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FieldSubject != that.FieldSubject {
+		return false
+	}
+	if this.ExpertSubject != that.ExpertSubject {
+		return false
+	}
+	if this.Site != that.Site {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Invitation) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Invitation)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Usage) EqualVT(that *Usage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FirstJoinAtMs != that.FirstJoinAtMs {
+		return false
+	}
+	if this.LastLeaveAtMs != that.LastLeaveAtMs {
+		return false
+	}
+	if this.JoinCount != that.JoinCount {
+		return false
+	}
+	if this.ParticipantMs != that.ParticipantMs {
+		return false
+	}
+	if this.NoDirectPathBytes != that.NoDirectPathBytes {
+		return false
+	}
+	if this.DirectPathFailedBytes != that.DirectPathFailedBytes {
+		return false
+	}
+	if this.StandbyBytes != that.StandbyBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Usage) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Usage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *UsageMeter) EqualVT(that *UsageMeter) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Usage, that.Usage) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Attendances, that.Attendances, func() *Attendance { return &Attendance{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.Paths, that.Paths, func() *MeteredPath { return &MeteredPath{} }) {
+		return false
+	}
+	if this.HasUsedDirectPath != that.HasUsedDirectPath {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *UsageMeter) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*UsageMeter)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Attendance) EqualVT(that *Attendance) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Role != that.Role {
+		return false
+	}
+	if this.Subject != that.Subject {
+		return false
+	}
+	if this.JoinedAtMs != that.JoinedAtMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Attendance) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*Attendance)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *MeteredPath) EqualVT(that *MeteredPath) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.TotalBytes != that.TotalBytes {
+		return false
+	}
+	if this.IsInUse != that.IsInUse {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *MeteredPath) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*MeteredPath)
 	if !ok {
 		return false
 	}
@@ -2284,6 +2783,9 @@ func (this *Call) EqualVT(that *Call) bool {
 		return false
 	}
 	if this.RestoredAtMs != that.RestoredAtMs {
+		return false
+	}
+	if !protobuf_go_lite.IsEqualVT(this.Usage, that.Usage) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2733,6 +3235,9 @@ func (this *Event) EqualVT(that *Event) bool {
 	if !protobuf_go_lite.IsEqualVT(this.Participant, that.Participant) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Usage, that.Usage) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3005,6 +3510,30 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Invitation != nil {
+		size, err := m.Invitation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Meter != nil {
+		size, err := m.Meter.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.UsedQuota != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UsedQuota))
@@ -3307,6 +3836,285 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Invitation) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Invitation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Invitation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Site) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Site)
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.ExpertSubject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.ExpertSubject)
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.FieldSubject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.FieldSubject)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Usage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Usage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StandbyBytes != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StandbyBytes))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.DirectPathFailedBytes != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DirectPathFailedBytes))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.NoDirectPathBytes != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.NoDirectPathBytes))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ParticipantMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ParticipantMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.JoinCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.JoinCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LastLeaveAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastLeaveAtMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstJoinAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FirstJoinAtMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UsageMeter) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UsageMeter) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UsageMeter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasUsedDirectPath {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasUsedDirectPath)
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Paths) > 0 {
+		for iNdEx := len(m.Paths) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Paths[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.Attendances) > 0 {
+		for iNdEx := len(m.Attendances) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Attendances[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.Usage != nil {
+		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Attendance) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Attendance) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Attendance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.JoinedAtMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.JoinedAtMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Subject) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Subject)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Role != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Role))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MeteredPath) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MeteredPath) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MeteredPath) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.IsInUse {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsInUse)
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.TotalBytes != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TotalBytes))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Id != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Call) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3335,6 +4143,18 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Usage != nil {
+		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.RestoredAtMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RestoredAtMs))
@@ -4262,6 +5082,18 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Usage != nil {
+		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Participant != nil {
 		size, err := m.Participant.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4484,6 +5316,93 @@ func (m *Session) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsSecondaryLeg)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UsedQuota)
+	if m.Meter != nil {
+		l = m.Meter.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.Invitation != nil {
+		l = m.Invitation.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Invitation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.FieldSubject)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.ExpertSubject)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Usage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FirstJoinAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastLeaveAtMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.JoinCount)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ParticipantMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.NoDirectPathBytes)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.DirectPathFailedBytes)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StandbyBytes)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UsageMeter) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Usage != nil {
+		l = m.Usage.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	for _, e := range m.Attendances {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	for _, e := range m.Paths {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasUsedDirectPath)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Attendance) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Role)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.JoinedAtMs)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *MeteredPath) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Id)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TotalBytes)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.IsInUse)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4518,6 +5437,10 @@ func (m *Call) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.RestoredAtMs)
+	if m.Usage != nil {
+		l = m.Usage.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4760,6 +5683,10 @@ func (m *Event) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.CallId)
 	if m.Participant != nil {
 		l = m.Participant.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.Usage != nil {
+		l = m.Usage.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += len(m.unknownFields)
@@ -5587,6 +6514,448 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meter", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Meter == nil {
+				m.Meter = &UsageMeter{}
+			}
+			if err := m.Meter.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Invitation", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Invitation == nil {
+				m.Invitation = &Invitation{}
+			}
+			if err := m.Invitation.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Invitation) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Invitation: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Invitation: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FieldSubject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FieldSubject = v
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpertSubject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ExpertSubject = v
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Site = v
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Usage) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Usage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Usage: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstJoinAtMs", wireType)
+			}
+			m.FirstJoinAtMs = 0
+			m.FirstJoinAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLeaveAtMs", wireType)
+			}
+			m.LastLeaveAtMs = 0
+			m.LastLeaveAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinCount", wireType)
+			}
+			m.JoinCount = 0
+			m.JoinCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParticipantMs", wireType)
+			}
+			m.ParticipantMs = 0
+			m.ParticipantMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoDirectPathBytes", wireType)
+			}
+			m.NoDirectPathBytes = 0
+			m.NoDirectPathBytes, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectPathFailedBytes", wireType)
+			}
+			m.DirectPathFailedBytes = 0
+			m.DirectPathFailedBytes, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyBytes", wireType)
+			}
+			m.StandbyBytes = 0
+			m.StandbyBytes, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UsageMeter) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UsageMeter: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UsageMeter: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Usage == nil {
+				m.Usage = &Usage{}
+			}
+			if err := m.Usage.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attendances", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Attendances = append(m.Attendances, &Attendance{})
+			if err := m.Attendances[len(m.Attendances)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Paths", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Paths = append(m.Paths, &MeteredPath{})
+			if err := m.Paths[len(m.Paths)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUsedDirectPath", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasUsedDirectPath = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Attendance) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Attendance: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Attendance: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Role", wireType)
+			}
+			m.Role = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Role = wire.Role(_v)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Subject = v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinedAtMs", wireType)
+			}
+			m.JoinedAtMs = 0
+			m.JoinedAtMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MeteredPath) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var tag uint64
+		tag, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(tag >> 3)
+		wireType := int(tag & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MeteredPath: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MeteredPath: illegal tag %d (wire type %d)", fieldNum, tag)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			m.Id, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalBytes", wireType)
+			}
+			m.TotalBytes = 0
+			m.TotalBytes, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInUse", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.IsInUse = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5762,6 +7131,21 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Usage == nil {
+				m.Usage = &Usage{}
+			}
+			if err := m.Usage.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7175,6 +8559,21 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 				m.Participant = &CallParticipant{}
 			}
 			if err := m.Participant.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Usage == nil {
+				m.Usage = &Usage{}
+			}
+			if err := m.Usage.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -71,6 +71,7 @@ func (m *mutation) endSessionAfterUploads(reason wire.Reason) {
 		m.endSession(reason)
 	} else if !m.session.hasDeparted() {
 		m.session.DepartureReason, m.session.Version, m.session.ActiveClockMs = reason, m.version, m.clockMs
+		m.endAttendances(reason)
 		m.recordDepartures()
 	}
 }

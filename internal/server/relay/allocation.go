@@ -101,7 +101,7 @@ func (s *Server) deleteAllocationLocked(a *allocation) {
 	s.detachClientLocked(a)
 	s.byRelayedAddress.delete(a.relayedAddress)
 	s.allocationCount--
-	s.collectUsageLocked(&a.usage)
+	s.collectUsageLocked(a)
 }
 
 // deleteDormantAllocationLocked deletes one allocation of a dormant path, such as a closed tab leaves behind.

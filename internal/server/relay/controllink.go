@@ -32,6 +32,9 @@ type controlLink struct {
 	tickets                      [][]byte
 	// share is the node's newest Command.Share, or nil.
 	share *uint32
+	// ledShards holds the shards whose newest snapshot came from this node.
+	ledShards  map[uint32]struct{}
+	pathTotals []*control.PathTotal
 }
 
 // drainRequest dates the start or the cancellation of a drain.
@@ -91,7 +94,7 @@ func (s *Server) runControlLink(ctx context.Context, address string) error {
 		return err
 	}
 	conn := control.NewConn(tcp.SecureClient(socket, s.config.ControlTLS, address))
-	link := &controlLink{wakeup: wakeup.NewSignal()}
+	link := &controlLink{wakeup: wakeup.NewSignal(), ledShards: map[uint32]struct{}{}}
 	group, groupContext := errgroup.WithContext(ctx)
 	context.AfterFunc(groupContext, func() { socket.Close() })
 	group.Go(func() error { return s.writeReports(groupContext, conn, link) })
@@ -143,7 +146,7 @@ func (s *Server) buildReport(link *controlLink) *control.Report {
 	defer s.mutex.Unlock()
 	report := &control.Report{
 		Load: s.load, Draining: s.draining, Stopping: s.isStopping, FailureCount: link.failureCount, RejectedShards: link.rejectedShards,
-		UptimeUs: time.Since(s.startedAt).Microseconds(), ComplaintCount: link.complaintCount,
+		UptimeUs: time.Since(s.startedAt).Microseconds(), ComplaintCount: link.complaintCount, PathTotals: link.takePathTotals(),
 	}
 	s.tickets.fillReport(report, link)
 	link.failureCount, link.complaintCount, link.rejectedShards = 0, 0, nil
@@ -171,6 +174,8 @@ func (s *Server) applyCommand(command *control.Command, link *controlLink) {
 	for _, update := range command.Updates {
 		if !s.reservations.Apply(s.clock.Now(), update) {
 			link.rejectedShards = append(link.rejectedShards, update.Shard)
+		} else if update.Snapshot {
+			s.recordLeaderLocked(link, update.Shard)
 		}
 	}
 	s.tickets.applyCommand(s.clock.Now(), command, link)

@@ -35,6 +35,9 @@ func (s *Server) runMaintenance(ctx context.Context) {
 			s.sweepPathsLocked(now)
 			s.reservations.Expire(now)
 		}
+		if elapsed%totalInterval == 0 {
+			s.queuePathTotalsLocked()
+		}
 		s.tickets.advance(s.clock.Now())
 		s.sendReportsLocked()
 		s.mutex.Unlock()
@@ -50,7 +53,7 @@ func (s *Server) sweepPathsLocked(now time.Duration) {
 	for _, p := range s.paths {
 		var byteCount uint64
 		for _, a := range slices.Backward(p.allocations) { // Deletion shifts later elements.
-			if usedCount := s.collectUsageLocked(&a.usage); usedCount > 0 {
+			if usedCount := s.collectUsageLocked(a); usedCount > 0 {
 				byteCount, a.usedAt = byteCount+usedCount, now
 			}
 			if now >= a.expiresAt {

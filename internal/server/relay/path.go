@@ -37,6 +37,8 @@ type path struct {
 	// toClients and toPeers each get one share of a full egress, however many allocations the path has.
 	toClients, toPeers egressFlow
 	allocations        []*allocation
+	// forwardedBytes is the collected usage of all allocations. reportedBytes is its value in the newest control.PathTotal.
+	forwardedBytes, reportedBytes uint64
 	// usedAt is the time of the newest sweep that found traffic, or -clock.Never.
 	usedAt time.Duration
 	// abandonedAt is abandonedPathTimeout after the reservation, the last allocation or the last traffic.

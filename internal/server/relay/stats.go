@@ -70,9 +70,11 @@ func (u *usage) countForwarded(cost packetCost) {
 	u.bytes.Add(uint64(cost.byteCount))
 }
 
-// collectUsageLocked moves u into the totals, and returns the bytes offered to the egress.
-func (s *Server) collectUsageLocked(u *usage) uint64 {
+// collectUsageLocked moves the usage of a into the totals, and returns the bytes offered to the egress.
+func (s *Server) collectUsageLocked(a *allocation) uint64 {
+	u := &a.usage
 	byteCount := u.bytes.Swap(0)
+	a.path.forwardedBytes += byteCount
 	s.stats.ForwardedBytes += byteCount
 	s.stats.ForwardedPackets += u.packets.Swap(0)
 	return byteCount + u.droppedBytes.Swap(0)

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -33,11 +35,12 @@ type (
 // ListOptions selects one page of sessions.
 type ListOptions struct {
 	// After is the previous page's Next, or empty for the first page.
-	After string
-	Limit int
+	After  string
+	Tenant tenant.Name
+	Limit  int
 	// Statuses, if not empty, keeps only sessions with one of these.
 	Statuses []wire.Status
-	// Search is part of the ID, the site or a peer's subject, in any letter case. Subject is a whole subject.
+	// Search is part of the ID, the site, or a peer's or an invited subject, in any letter case. Subject is a whole subject.
 	Search, Subject string
 	Order           sessionindex.Order
 	// MinFreeze is the least duration of the longest freeze, and FrozenAfter a time that precedes the end of the latest.
@@ -55,7 +58,12 @@ type SessionPage struct {
 // CreateSession creates a session unless it exists. It returns [ErrSessionEnded]
 // while an ended session with that ID is retained.
 func (n *Node) CreateSession(ctx context.Context, id string) (*SessionDetail, error) {
-	detail, err := n.callSession(ctx, nodewire.Operation_CREATE_SESSION, id)
+	return n.CreateInvitedSession(ctx, id, nil)
+}
+
+// CreateInvitedSession is [Node.CreateSession] for a session that a search finds by invitation, which may be nil.
+func (n *Node) CreateInvitedSession(ctx context.Context, id string, invitation *registry.Invitation) (*SessionDetail, error) {
+	detail, err := n.callSession(ctx, &nodewire.Call{Operation: nodewire.Operation_CREATE_SESSION, SessionId: id, Invitation: invitation})
 	if errors.Is(err, ErrSessionNotFound) {
 		return nil, fmt.Errorf("%w: the registry shard of session %s is at its size limit, or holds too many "+
 			"undelivered webhook events", ErrUnavailable, id)
@@ -68,21 +76,20 @@ func (n *Node) CreateSession(ctx context.Context, id string) (*SessionDetail, er
 
 // EndSession ends a session unless it has ended.
 func (n *Node) EndSession(ctx context.Context, id string) (*SessionDetail, error) {
-	return n.callSession(ctx, nodewire.Operation_END_SESSION, id)
+	return n.callSession(ctx, &nodewire.Call{Operation: nodewire.Operation_END_SESSION, SessionId: id})
 }
 
 // InspectSession is a linearizable read of one session.
 func (n *Node) InspectSession(ctx context.Context, id string) (*SessionDetail, error) {
-	return n.callSession(ctx, nodewire.Operation_INSPECT_SESSION, id)
+	return n.callSession(ctx, &nodewire.Call{Operation: nodewire.Operation_INSPECT_SESSION, SessionId: id})
 }
 
-func (n *Node) callSession(ctx context.Context, operation nodewire.Operation, id string) (*SessionDetail, error) {
+func (n *Node) callSession(ctx context.Context, call *nodewire.Call) (*SessionDetail, error) {
+	id := call.SessionId
 	if err := token.ValidateSessionID(id); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	result, err := n.callShard(
-		ctx, nodewire.GetShard(id, n.config.ShardCount), &nodewire.Call{Operation: operation, SessionId: id},
-	)
+	result, err := n.callShard(ctx, nodewire.GetShard(id, n.config.ShardCount), call)
 	if err == nil && result.Session == nil {
 		err = fmt.Errorf("%w: %s", ErrSessionNotFound, id)
 	}
@@ -98,7 +105,7 @@ func (n *Node) ListSessions(ctx context.Context, options ListOptions) (SessionPa
 		)
 	}
 	query := &nodewire.ListQuery{
-		After: options.After, Statuses: options.Statuses,
+		After: options.After, Statuses: options.Statuses, Tenant: string(options.Tenant),
 		Search: options.Search, Subject: options.Subject,
 		ByLatestFreeze: options.Order != sessionindex.ByID, FreezeOrder: uint32(options.Order),
 		MinFreezeMs: nodewire.ToMilliseconds(options.MinFreeze),

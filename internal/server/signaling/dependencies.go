@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/relay/control"
 	"github.com/galewright/galewright/internal/server/relay/pool"
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/replication/core"
@@ -78,4 +79,11 @@ func (n *Node) findRevokedTickets(tickets [][]byte, revoke func([][]byte)) {
 			revoke(revoked)
 		}
 	})
+}
+
+// recordPathTotals implements [pool.Config.RecordPathTotals].
+func (n *Node) recordPathTotals(totals []*control.PathTotal) {
+	if n.config.RecordEvents {
+		n.callLeader(func() { n.leader.RecordRelayTotals(totals) })
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/galewright/galewright/internal/server/replication"
 	sfupool "github.com/galewright/galewright/internal/server/sfu/pool"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -88,13 +89,13 @@ func (n *Node) requestCall(ctx context.Context, operation nodewire.Operation, ch
 	}
 }
 
-// ListCalls returns the first limit calls whose IDs exceed after, and whether more follow.
-func (n *Node) ListCalls(ctx context.Context, after string, limit int) (calls []*CallDetail, hasMore bool, err error) {
+// ListCalls returns the first limit calls of owner whose IDs exceed after, and whether more follow.
+func (n *Node) ListCalls(ctx context.Context, owner tenant.Name, after string, limit int) (calls []*CallDetail, hasMore bool, err error) {
 	pages := make([][]*CallDetail, n.config.ShardCount)
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range pages {
 		group.Go(func() error {
-			request := &nodewire.Call{Operation: nodewire.Operation_LIST_CALLS, Query: &nodewire.ListQuery{After: after, Limit: uint32(limit + 1)}}
+			request := &nodewire.Call{Operation: nodewire.Operation_LIST_CALLS, Query: &nodewire.ListQuery{Tenant: string(owner), After: after, Limit: uint32(limit + 1)}}
 			result, err := n.callShard(ctx, replication.ShardID(shard), request)
 			pages[shard] = result.GetCalls()
 			return err

@@ -190,6 +190,7 @@ func (n *Node) openComponents() (err error) {
 	n.relays = pool.New(pool.Config{
 		Listener: config.RelayListener, TLS: config.NodeTLS, Logger: config.Logger, ServeBridge: n.serveBridge,
 		AdmissionRate: cmp.Or(config.Admission.RatePerSecond, admission.DefaultRatePerSecond), FindRevokedTickets: n.findRevokedTickets,
+		RecordPathTotals: n.recordPathTotals,
 	})
 	n.files = files.New(config.Storage, filesCluster{n}, config.Logger)
 	n.sfus = sfupool.New(sfupool.Config{

@@ -25,6 +25,7 @@ const (
 // CallRecord is a call and its participants.
 type CallRecord struct {
 	ID                string        `json:"id"`
+	Tenant            string        `json:"tenant,omitempty"`
 	Topology          string        `json:"topology"`
 	EndToEndEncrypted bool          `json:"end_to_end_encrypted"`
 	Ended             bool          `json:"ended"`
@@ -71,6 +72,7 @@ type NewParticipant struct {
 // CreateCallRequest is the body of POST /v1/calls.
 type CreateCallRequest struct {
 	ID                   string           `json:"id,omitempty"`
+	Tenant               string           `json:"tenant,omitempty"`
 	Topology             string           `json:"topology,omitempty"`
 	Region               string           `json:"region,omitempty"`
 	Participants         []NewParticipant `json:"participants"`
@@ -124,7 +126,7 @@ func ConvertParticipant(participant *registry.CallParticipant) Participant {
 	if participant.JoinedAtMs != 0 {
 		converted.JoinedAt = time.UnixMilli(participant.JoinedAtMs).UTC()
 	}
-	if participant.HasLeft() {
+	if participant.HasLeft() || participant.LeftAtMs != 0 {
 		converted.LeftAt, converted.Uploading = time.UnixMilli(participant.LeftAtMs).UTC(), participant.IsUploading
 	}
 	return converted
@@ -176,11 +178,11 @@ func (c *Client) RemoveParticipant(ctx context.Context, callID, participantID st
 	return RequestCall[CallRecord](ctx, c, http.MethodDelete, callID, "/participants/"+participantID, nil)
 }
 
-// ListAllCalls concatenates all pages.
-func (c *Client) ListAllCalls(ctx context.Context) (CallPage, error) {
+// ListAllCalls concatenates all pages. An empty tenant selects all that the key may see.
+func (c *Client) ListAllCalls(ctx context.Context, tenant string) (CallPage, error) {
 	all := CallPage{Calls: []CallRecord{}}
 	for after := ""; ; {
-		page, err := Call[CallPage](ctx, c, http.MethodGet, "/v1/calls?after="+url.QueryEscape(after), nil)
+		page, err := Call[CallPage](ctx, c, http.MethodGet, "/v1/calls?"+url.Values{"after": {after}, "tenant": {tenant}}.Encode(), nil)
 		if all.Calls, after = append(all.Calls, page.Calls...), page.Next; err != nil || after == "" {
 			return all, err
 		}

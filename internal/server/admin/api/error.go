@@ -11,23 +11,25 @@ type ErrorCode string
 
 // The error codes. After CodeUnavailable a write may still take effect.
 const (
-	CodeInvalidArgument ErrorCode = "invalid_argument"
-	CodeUnauthenticated ErrorCode = "unauthenticated"
-	CodeForbidden       ErrorCode = "forbidden"
-	CodeNotFound        ErrorCode = "not_found"
-	CodeConflict        ErrorCode = "conflict"
-	CodeOverloaded      ErrorCode = "overloaded"
-	CodeUnavailable     ErrorCode = "unavailable"
+	CodeInvalidArgument  ErrorCode = "invalid_argument"
+	CodeUnauthenticated  ErrorCode = "unauthenticated"
+	CodeForbidden        ErrorCode = "forbidden"
+	CodeNotFound         ErrorCode = "not_found"
+	CodeConflict         ErrorCode = "conflict"
+	CodeCallLimitReached ErrorCode = "call_limit_reached"
+	CodeOverloaded       ErrorCode = "overloaded"
+	CodeUnavailable      ErrorCode = "unavailable"
 )
 
 var httpStatuses = map[ErrorCode]int{
-	CodeInvalidArgument: http.StatusBadRequest,
-	CodeUnauthenticated: http.StatusUnauthorized,
-	CodeForbidden:       http.StatusForbidden,
-	CodeNotFound:        http.StatusNotFound,
-	CodeConflict:        http.StatusConflict,
-	CodeOverloaded:      http.StatusTooManyRequests,
-	CodeUnavailable:     http.StatusServiceUnavailable,
+	CodeInvalidArgument:  http.StatusBadRequest,
+	CodeUnauthenticated:  http.StatusUnauthorized,
+	CodeForbidden:        http.StatusForbidden,
+	CodeNotFound:         http.StatusNotFound,
+	CodeConflict:         http.StatusConflict,
+	CodeCallLimitReached: http.StatusConflict,
+	CodeOverloaded:       http.StatusTooManyRequests,
+	CodeUnavailable:      http.StatusServiceUnavailable,
 }
 
 // Error is the body of every error response.

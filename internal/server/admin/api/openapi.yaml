@@ -21,6 +21,7 @@ paths:
               additionalProperties: false
               properties:
                 id: {$ref: "#/components/schemas/SessionID"}
+                tenant: {$ref: "#/components/schemas/Tenant"}
                 token_lifetime_seconds: {$ref: "#/components/schemas/TokenLifetime"}
                 field_subject: {$ref: "#/components/schemas/Subject"}
                 expert_subject: {$ref: "#/components/schemas/Subject"}
@@ -35,8 +36,9 @@ paths:
       operationId: listSessions
       summary: List or search sessions
       parameters:
+        - {$ref: "#/components/parameters/Tenant"}
         - {name: status, in: query, schema: {type: array, items: {$ref: "#/components/schemas/Status"}}}
-        - {name: search, in: query, description: "Part of the ID, the site or a subject, in any case", schema: {type: string}}
+        - {name: search, in: query, description: "Part of the ID, the site, or the subject of a peer or an invited user, in any case", schema: {type: string}}
         - {name: subject, in: query, description: The whole subject of either peer, schema: {type: string}}
         - name: min_freeze_ms
           in: query
@@ -118,7 +120,7 @@ paths:
     post:
       operationId: createToken
       summary: Issue a token for one role
-      description: It does not read the registry. If the session does not exist, the first peer with a recent token creates it.
+      description: It does not need the registry. If the session does not exist, the first peer with a recent token creates it, or this request does if its tenant has a call limit.
       requestBody:
         required: true
         content:
@@ -152,6 +154,7 @@ paths:
               required: [participants]
               properties:
                 id: {$ref: "#/components/schemas/CallID"}
+                tenant: {$ref: "#/components/schemas/Tenant"}
                 topology: {$ref: "#/components/schemas/Topology"}
                 region: {type: string, description: The preferred region of the SFU. By default the nearest to the technician}
                 recording: {type: boolean, default: false, description: "Record from the start. The topology then defaults to sfu"}
@@ -163,7 +166,7 @@ paths:
     get:
       operationId: listCalls
       summary: List calls by ID, 100 at a time
-      parameters: [{name: after, in: query, description: The previous page's next, schema: {type: string}}]
+      parameters: [{name: after, in: query, description: The previous page's next, schema: {type: string}}, {$ref: "#/components/parameters/Tenant"}]
       responses:
         "200":
           description: One page
@@ -278,6 +281,7 @@ paths:
       operationId: summarizeFreezes
       summary: Sum the recent freezes by minute, region, relay, site, source and session
       parameters:
+        - {$ref: "#/components/parameters/Tenant"}
         - {name: minutes, in: query, schema: {type: integer, minimum: 1, maximum: 60, default: 60}}
       responses:
         "200":
@@ -382,6 +386,7 @@ components:
     apiKey: {type: http, scheme: bearer, description: A read-only key permits GET requests only}
   parameters:
     SessionID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/SessionID"}}
+    Tenant: {name: tenant, in: query, description: "Only this tenant's. A key of a tenant implies it", schema: {$ref: "#/components/schemas/Tenant"}}
     CallID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/CallID"}}
   responses:
     FileContent:
@@ -404,6 +409,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     SessionID: {type: string, maxLength: 128, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]*$"}
+    Tenant: {type: string, maxLength: 32, pattern: "^[A-Za-z0-9][A-Za-z0-9-]*$", description: "A customer. The IDs of its sessions and calls start with its name in lower case and two underscores"}
     TokenLifetime: {type: integer, minimum: 1, maximum: 2592000, default: 86400}
     Role: {type: string, enum: [field, expert]}
     Subject: {type: string, maxLength: 128, description: The "sub" claim of a token. The registry keeps 128 bytes}
@@ -466,7 +472,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid_argument, unauthenticated, forbidden, not_found, conflict, overloaded, unavailable]}
+        code: {type: string, enum: [invalid_argument, unauthenticated, forbidden, not_found, conflict, call_limit_reached, overloaded, unavailable]}
         message: {type: string}
     Token:
       type: object
@@ -490,6 +496,9 @@ components:
       type: object
       required: [id, status, epoch, created_at, freeze_count, frozen_ms, longest_freeze_ms]
       properties:
+        invited_subjects: {type: array, items: {type: string}, description: The invited users who are neither peer}
+        call_id: {$ref: "#/components/schemas/CallID"}
+        tenant: {$ref: "#/components/schemas/Tenant"}
         id: {$ref: "#/components/schemas/SessionID"}
         status: {$ref: "#/components/schemas/Status"}
         reason: {$ref: "#/components/schemas/Reason"}
@@ -837,6 +846,7 @@ components:
       type: object
       required: [id, topology, end_to_end_encrypted, ended, created_at, participants, recording, has_recording]
       properties:
+        tenant: {$ref: "#/components/schemas/Tenant"}
         id: {$ref: "#/components/schemas/CallID"}
         topology: {$ref: "#/components/schemas/Topology"}
         end_to_end_encrypted: {type: boolean, description: "Whether the video, speech and messages are at present. The files are only with the topology direct"}
@@ -910,6 +920,23 @@ components:
       required: [deleted_count]
       properties:
         deleted_count: {type: integer}
+    Usage:
+      type: object
+      description: In the session.ended of a session without a call, and of the last session of a call
+      required: [duration_ms, join_count, participant_ms, relayed_bytes]
+      properties:
+        duration_ms: {type: integer, format: int64, description: From the first join to the last leave}
+        join_count: {type: integer, description: The people who have joined. A reconnection is no join}
+        participant_ms: {type: integer, format: int64, description: "The sum of their times from join to leave, outages included"}
+        relayed_bytes: {$ref: "#/components/schemas/RelayedBytes"}
+    RelayedBytes:
+      type: object
+      required: [total, no_direct_path, direct_path_failed, standby]
+      properties:
+        total: {type: integer, format: int64}
+        no_direct_path: {type: integer, format: int64, description: On a relay path in use before any direct path has carried the session}
+        direct_path_failed: {type: integer, format: int64, description: On a relay path in use after that}
+        standby: {type: integer, format: int64, description: On spare paths}
     Event:
       type: object
       required: [id, type, timestamp, data]
@@ -926,6 +953,8 @@ components:
       type: object
       required: [session_id, sequence, epoch]
       properties:
+        usage: {$ref: "#/components/schemas/Usage"}
+        tenant: {$ref: "#/components/schemas/Tenant"}
         session_id: {$ref: "#/components/schemas/SessionID"}
         sequence: {type: integer, format: int64, description: "Rises, with gaps, in the order of one session's events"}
         epoch: {type: integer, format: int64}

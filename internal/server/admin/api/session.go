@@ -20,14 +20,17 @@ type SessionSummary struct {
 	Step      string    `json:"step,omitempty"`
 	PathKind  string    `json:"path_kind,omitempty"`
 	CreatedAt time.Time `json:"created_at"`
+	Tenant    string    `json:"tenant,omitempty"`
+	CallID    string    `json:"call_id,omitempty"`
 
-	FieldSubject    string `json:"field_subject,omitempty"`
-	ExpertSubject   string `json:"expert_subject,omitempty"`
-	Site            string `json:"site,omitempty"`
-	FreezeCount     uint64 `json:"freeze_count"`
-	FrozenMs        uint64 `json:"frozen_ms"`
-	LongestFreezeMs uint32 `json:"longest_freeze_ms"`
-	LatestFreeze    Freeze `json:"latest_freeze,omitzero"`
+	FieldSubject    string   `json:"field_subject,omitempty"`
+	ExpertSubject   string   `json:"expert_subject,omitempty"`
+	InvitedSubjects []string `json:"invited_subjects,omitempty"`
+	Site            string   `json:"site,omitempty"`
+	FreezeCount     uint64   `json:"freeze_count"`
+	FrozenMs        uint64   `json:"frozen_ms"`
+	LongestFreezeMs uint32   `json:"longest_freeze_ms"`
+	LatestFreeze    Freeze   `json:"latest_freeze,omitzero"`
 
 	// CaptureUnverified is true if the field peer's camera may hang unnoticed.
 	CaptureUnverified bool `json:"capture_unverified,omitempty"`
@@ -168,6 +171,7 @@ func FormatEnum(value fmt.Stringer) string {
 // CreateSessionRequest is the body of POST /v1/sessions. All fields are optional.
 type CreateSessionRequest struct {
 	ID                   string `json:"id,omitempty"`
+	Tenant               string `json:"tenant,omitempty"`
 	TokenLifetimeSeconds *int64 `json:"token_lifetime_seconds,omitempty"`
 	FieldSubject         string `json:"field_subject,omitempty"`
 	ExpertSubject        string `json:"expert_subject,omitempty"`
@@ -211,6 +215,7 @@ type Event struct {
 // EventData describes the session of an [Event].
 type EventData struct {
 	SessionID string    `json:"session_id"`
+	Tenant    string    `json:"tenant,omitempty"`
 	Sequence  uint64    `json:"sequence"`
 	Epoch     uint64    `json:"epoch"`
 	Reason    string    `json:"reason,omitempty"`
@@ -221,6 +226,8 @@ type EventData struct {
 	// CallID is set if the session belongs to a call, and Participant in the events of a participant.
 	CallID      string       `json:"call_id,omitempty"`
 	Participant *Participant `json:"participant,omitempty"`
+	// Usage is set in one event "session.ended" of each call, the last, and in that of each session without a call.
+	Usage *Usage `json:"usage,omitempty"`
 	// FileID is set in the event "file.stored".
 	FileID string `json:"file_id,omitempty"`
 }

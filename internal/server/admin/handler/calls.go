@@ -10,7 +10,9 @@ import (
 
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/signaling"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 	"github.com/galewright/galewright/internal/wire/token"
 )
@@ -33,7 +35,11 @@ func (h *Handler) createCall(request *http.Request) (any, error) {
 		return nil, api.NewError(api.CodeInvalidArgument, "the topology is %q with %d participants, expected direct or sfu, or auto for both, with at least one",
 			body.Topology, len(body.Participants))
 	}
-	change := &registry.CallChange{CallId: body.ID, Create: &registry.Call{Topology: topology}}
+	owner, err := resolveTenant(request, body.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	change := &registry.CallChange{CallId: owner.QualifyID(body.ID), Create: &registry.Call{Topology: topology}}
 	if body.Recording {
 		change.SetRecording = new(true)
 	}
@@ -42,9 +48,9 @@ func (h *Handler) createCall(request *http.Request) (any, error) {
 			return nil, api.NewError(api.CodeInvalidArgument, "the region is %q, %v", body.Region, err)
 		}
 	}
-	if change.CallId == "" {
+	if body.ID == "" {
 		// A region may have SFUs and no signaling node.
-		change.CallId, _ = h.config.Node.ChooseSessionID(change.Create.Region, api.GenerateSessionID)
+		change.CallId, _ = h.config.Node.ChooseSessionID(change.Create.Region, newIDGenerator(owner))
 	}
 	for index := range body.Participants {
 		participant, err := h.parseParticipant(request.Context(), &body.Participants[index], body.TokenLifetimeSeconds)
@@ -53,7 +59,12 @@ func (h *Handler) createCall(request *http.Request) (any, error) {
 		}
 		change.Create.Participants = append(change.Create.Participants, participant)
 	}
-	return h.inviteParticipants(request.Context(), change, body.Participants, body.TokenLifetimeSeconds)
+	var invitations any
+	err = h.callLimiter.createWithinLimit(request.Context(), sessionindex.FormatCallKey(change.CallId), func() (err error) {
+		invitations, err = h.inviteParticipants(request.Context(), change, body.Participants, body.TokenLifetimeSeconds)
+		return err
+	})
+	return invitations, err
 }
 
 func (h *Handler) addParticipant(request *http.Request) (any, error) {
@@ -168,7 +179,11 @@ func (h *Handler) inspectCall(request *http.Request) (any, error) {
 }
 
 func (h *Handler) listCalls(request *http.Request) (any, error) {
-	details, hasMore, err := h.config.Node.ListCalls(request.Context(), request.URL.Query().Get("after"), callPageSize)
+	owner, err := h.resolveTenantFilter(request)
+	if err != nil {
+		return nil, err
+	}
+	details, hasMore, err := h.config.Node.ListCalls(request.Context(), owner, request.URL.Query().Get("after"), callPageSize)
 	page := api.CallPage{Calls: mapSlice(details, convertCall)}
 	if hasMore {
 		page.Next = page.Calls[len(page.Calls)-1].ID
@@ -182,8 +197,8 @@ func convertCall(detail *signaling.CallDetail) api.CallRecord {
 	converted := api.CallRecord{
 		ID: call.Id, Topology: strings.TrimPrefix(api.FormatEnum(call.Topology), "topology_"), Ended: call.HasEnded(),
 		EndToEndEncrypted: call.Topology == registry.Topology_TOPOLOGY_DIRECT || field.GetDirectSessionId() != "",
-		CreatedAt:         convertTime(call.CreatedAtMs),
-		Region:            call.Region, SFU: call.Sfu.GetSfuId(), StandbySFU: call.StandbySfu.GetSfuId(),
+		CreatedAt:         convertTime(call.CreatedAtMs), Tenant: string(tenant.FindOwner(call.Id)),
+		Region: call.Region, SFU: call.Sfu.GetSfuId(), StandbySFU: call.StandbySfu.GetSfuId(),
 		Participants: mapSlice(call.Participants, api.ConvertParticipant),
 		Recording:    call.IsRecording(), HasRecording: len(call.RecordingPeriods) > 0,
 	}

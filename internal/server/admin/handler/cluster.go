@@ -16,6 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/server/replication"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling"
+	"github.com/galewright/galewright/internal/server/tenant"
 )
 
 // fanOutTimeout is how long a view of the cluster waits for a node or a shard. It
@@ -220,14 +221,14 @@ func (h *Handler) markDownRelays(session api.Session) api.Session {
 }
 
 // chooseSessionID returns the ID of the session that request creates.
-func (h *Handler) chooseSessionID(request api.CreateSessionRequest) (string, error) {
+func (h *Handler) chooseSessionID(request api.CreateSessionRequest, owner tenant.Name) (string, error) {
 	if request.Region == "" && request.ID != "" {
-		return request.ID, nil
+		return owner.QualifyID(request.ID), nil
 	}
 	if request.ID != "" {
 		return "", api.NewError(api.CodeInvalidArgument, "id and region exclude each other: the ID decides the shard")
 	}
-	id, isKnown := h.config.Node.ChooseSessionID(strings.ToLower(request.Region), api.GenerateSessionID)
+	id, isKnown := h.config.Node.ChooseSessionID(strings.ToLower(request.Region), newIDGenerator(owner))
 	if !isKnown && request.Region != "" {
 		return "", api.NewError(api.CodeInvalidArgument, "no signaling node is in the region %q", request.Region)
 	}

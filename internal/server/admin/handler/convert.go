@@ -1,6 +1,7 @@
 package handler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -23,6 +25,9 @@ func convertSummary(summary *signaling.SessionSummary) api.SessionSummary {
 		FieldSubject:    summary.FieldSubject,
 		ExpertSubject:   summary.ExpertSubject,
 		Site:            summary.Site,
+		CallID:          summary.CallId,
+		Tenant:          string(tenant.FindOwner(cmp.Or(summary.CallId, summary.Id))),
+		InvitedSubjects: summary.InvitedSubjects,
 		FreezeCount:     summary.FreezeCount,
 		FrozenMs:        summary.FrozenMs,
 		LongestFreezeMs: summary.LongestFreezeMs,

@@ -23,7 +23,12 @@ func (h *Handler) summarizeFreezes(request *http.Request) (any, error) {
 	if err != nil || minuteCount < 1 || minuteCount > freezetrend.MaxMinuteCount {
 		return nil, api.NewError(api.CodeInvalidArgument, "minutes is %q, expected 1 to %d", text, freezetrend.MaxMinuteCount)
 	}
+	owner, err := h.resolveTenantFilter(request)
+	if err != nil {
+		return nil, err
+	}
 	period := nodewire.NewFreezePeriod(h.config.Node.GetClusterTime(), minuteCount)
+	period.Tenant = string(owner)
 	shards := h.config.Node.GetReplication().GetStatus().Shards
 	parts := fetchConcurrently(request.Context(), freezeScanTimeout, shards,
 		func(ctx context.Context, shard core.ShardStatus) *nodewire.FreezeSummary {

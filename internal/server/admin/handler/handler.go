@@ -16,6 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/server/replication"
 	sfupool "github.com/galewright/galewright/internal/server/sfu/pool"
 	"github.com/galewright/galewright/internal/server/signaling"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
@@ -33,13 +34,16 @@ type Config struct {
 	ClusterID string
 	TokenKeys *token.KeySet
 	Logger    *slog.Logger
+	// GetCallLimit returns a tenant's limit of concurrent calls, or 0.
+	GetCallLimit func(tenant.Name) int
 }
 
 // Handler is the http.Handler of the API.
 type Handler struct {
-	config  Config
-	mux     http.ServeMux
-	history history
+	config      Config
+	mux         http.ServeMux
+	history     history
+	callLimiter callLimiter
 	// requestSlots is a semaphore of maxConcurrentRequestCount.
 	requestSlots chan struct{}
 }
@@ -90,6 +94,7 @@ var routes = map[string]operation{
 // New returns a handler. The caller must also run [Handler.RecordHistory].
 func New(config Config) *Handler {
 	h := &Handler{config: config, requestSlots: make(chan struct{}, maxConcurrentRequestCount)}
+	h.callLimiter.getLimit, h.callLimiter.listLiveIDs = config.GetCallLimit, config.Node.ListLiveCallIDs
 	for pattern, operation := range routes {
 		h.mux.HandleFunc(
 			pattern,
@@ -123,6 +128,10 @@ func (h *Handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), api.RequestTimeout)
 	defer cancel()
+	if err := h.confineToTenant(ctx, request); err != nil {
+		classifyError(err).WriteResponse(writer)
+		return
+	}
 	bodyLimit := int64(maxBodyBytes)
 	if request.Pattern == restoreRoute {
 		bodyLimit = maxRestoreBodyBytes
@@ -136,7 +145,7 @@ func (h *Handler) serveOperation(writer http.ResponseWriter, request *http.Reque
 	if request.Method != http.MethodGet {
 		h.config.Logger.Info(
 			"API request", "method", request.Method, "path", request.URL.Path, "remote", request.RemoteAddr, "error",
-			err,
+			err, "tenant", getKeyTenant(request),
 		)
 	}
 	switch status, isEmpty := body.(emptyResponse); {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/server/admin/api"
+	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/signaling"
 	"github.com/galewright/galewright/internal/wire"
@@ -25,7 +26,11 @@ func (h *Handler) createSession(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, err := h.chooseSessionID(body)
+	owner, err := resolveTenant(request, body.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	id, err := h.chooseSessionID(body, owner)
 	if err != nil {
 		return nil, err
 	}
@@ -41,15 +46,25 @@ func (h *Handler) createSession(request *http.Request) (any, error) {
 	if created.ExpertToken, err = h.issueToken(request.Context(), expert, lifetime); err != nil {
 		return nil, err
 	}
-	detail, err := h.config.Node.CreateSession(request.Context(), id)
-	if err != nil {
-		return nil, err
-	}
-	created.Session = convertSummary(detail.Summary)
-	return created, nil
+	err = h.callLimiter.createWithinLimit(request.Context(), id, func() error {
+		detail, err := h.config.Node.CreateInvitedSession(request.Context(), id, buildInvitation(body))
+		if err == nil {
+			created.Session = convertSummary(detail.Summary)
+		}
+		return err
+	})
+	return created, err
 }
 
-// createToken does not read the registry, so peers can renew tokens while their shard is unavailable.
+// buildInvitation returns nil if request names nobody and no site.
+func buildInvitation(request api.CreateSessionRequest) *registry.Invitation {
+	if cmp.Or(request.FieldSubject, request.ExpertSubject, request.Site) == "" {
+		return nil
+	}
+	return &registry.Invitation{FieldSubject: request.FieldSubject, ExpertSubject: request.ExpertSubject, Site: request.Site}
+}
+
+// createToken does not need the registry, so peers can renew tokens while their shard is unavailable.
 func (h *Handler) createToken(request *http.Request) (any, error) {
 	body, err := decodeBody[api.TokenRequest](request)
 	if err != nil {
@@ -57,7 +72,11 @@ func (h *Handler) createToken(request *http.Request) (any, error) {
 	}
 	role := token.Role(strings.ToLower(body.Role))
 	claims := token.Claims{SessionID: request.PathValue("id"), Role: role, Subject: body.Subject, Site: body.Site}
-	return h.issueToken(request.Context(), claims, body.LifetimeSeconds)
+	issued, err := h.issueToken(request.Context(), claims, body.LifetimeSeconds)
+	if err != nil {
+		return nil, err
+	}
+	return issued, h.createLimitedSession(request.Context(), claims.SessionID)
 }
 
 func (h *Handler) issueToken(ctx context.Context, claims token.Claims, requestedSeconds *int64) (api.Token, error) {
@@ -89,6 +108,9 @@ const longestFreezeFormat = 3
 func (h *Handler) listSessions(request *http.Request) (any, error) {
 	options, err := parseListOptions(request.URL.Query())
 	if err != nil {
+		return nil, err
+	}
+	if options.Tenant, err = h.resolveTenantFilter(request); err != nil {
 		return nil, err
 	}
 	usesLongestFreeze := options.MinFreeze > 0 || options.Order == sessionindex.ByLongestFreeze || options.Order == sessionindex.ByTotalFreeze

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -20,6 +21,7 @@ import (
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/catalog"
 	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -82,6 +84,7 @@ func convertEvent(event *registry.Event) api.Event {
 		Data: api.EventData{
 			SessionID: event.SessionId,
 			CallID:    event.CallId,
+			Tenant:    string(tenant.FindOwner(cmp.Or(event.CallId, event.SessionId))),
 			Sequence:  event.Sequence,
 			Epoch:     event.Epoch,
 			Reason:    api.FormatEnum(event.Reason),
@@ -103,6 +106,9 @@ func convertEvent(event *registry.Event) api.Event {
 	}
 	if event.Participant != nil {
 		converted.Data.Participant = new(api.ConvertParticipant(event.Participant))
+	}
+	if event.Usage != nil {
+		converted.Data.Usage = new(api.ConvertUsage(event.Usage))
 	}
 	if event.Freeze != nil {
 		converted.Data.Freeze = api.ConvertFreeze(event.Freeze)

@@ -24,7 +24,9 @@ var freezeClassBoundsMs = [...]uint32{0, 2000, 5000, 15_000, 60_000}
 
 // Row is what a query needs of one session. It must not change while an index holds it.
 type Row struct {
-	ID, FieldSubject, ExpertSubject, Site string
+	ID, CallID, FieldSubject, ExpertSubject, Site string
+	// InvitedSubjects has a line for each invited user who is neither peer.
+	InvitedSubjects string
 	// FreezeStartMs and FreezeMs describe the latest freeze, if HasFreeze.
 	FreezeStartMs int64
 	FreezeMs      uint32
@@ -35,6 +37,9 @@ type Row struct {
 	// IsFreezeGrowing means that the latest freeze lasts until the time of a query.
 	IsFreezeGrowing bool
 }
+
+// getCallID returns the ID of the session's call, or its own if it has none.
+func (r *Row) getCallID() string { return cmp.Or(r.CallID, r.ID) }
 
 // SetFreeze records the latest freeze, which may be nil. It follows the setting of LongestFreezeMs and FrozenMs.
 func (r *Row) SetFreeze(freeze *wire.Freeze, isGrowing bool) {

@@ -19,9 +19,11 @@ type Query struct {
 	Limit           int
 	Statuses        []wire.Status
 	Search, Subject string
-	Order           Order
-	MinFreezeMs     uint32
-	FrozenAfterMs   int64
+	// IDPrefix is the start of the ID of the session's call, or of its own if it has none.
+	IDPrefix      string
+	Order         Order
+	MinFreezeMs   uint32
+	FrozenAfterMs int64
 	// NowMs is the Unix time at which growing freezes end.
 	NowMs int64
 	// MaxSkipCount, if positive, ends the page early once one tree has had this many rows
@@ -76,8 +78,9 @@ func (q *Query) matchesRow(row *Row) bool {
 		return false
 	}
 	containsSearch := func(text string) bool { return strings.Contains(strings.ToLower(text), q.Search) }
-	return q.hasStatus(row.Status) && (q.Search == "" ||
-		containsSearch(row.ID) || containsSearch(row.FieldSubject) || containsSearch(row.ExpertSubject) || containsSearch(row.Site))
+	return q.hasStatus(row.Status) && strings.HasPrefix(row.getCallID(), q.IDPrefix) && (q.Search == "" ||
+		containsSearch(row.ID) || containsSearch(row.FieldSubject) || containsSearch(row.ExpertSubject) || containsSearch(row.Site) ||
+		containsSearch(row.InvitedSubjects))
 }
 
 // SelectPage returns the first rows of all indexes that match query.
@@ -133,6 +136,29 @@ func ListFrozenAfter(timeMs int64, indexes ...*Index) (ids []string) {
 		}
 	}
 	return ids
+}
+
+// FormatCallKey returns a text that no session has as its ID, although a session and a call may have the same.
+func FormatCallKey(callID string) string { return callID + "/" }
+
+// ListLiveCallIDs returns, for the live sessions whose IDs start with prefix, the [FormatCallKey] of their calls.
+// A session without a call is listed by its ID.
+func (x *Index) ListLiveCallIDs(prefix string) (ids []string) {
+	for key, trees := range x.partitions {
+		if wire.Status(key.status) == wire.Status_ENDED {
+			continue
+		}
+		// An ID is ASCII, so this is the range of the prefix.
+		for row := range trees[ByID].Ascend(btreemap.GE(&Row{ID: prefix}), btreemap.LT(&Row{ID: prefix + "\xff"})) {
+			if row.CallID == "" {
+				ids = append(ids, row.ID)
+			} else {
+				ids = append(ids, FormatCallKey(row.CallID))
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 func (s *selection) mergePartition(key partitionKey, trees partition) {

@@ -38,6 +38,8 @@ type Report struct {
 	ComplaintCount uint32 `protobuf:"varint,90,opt,name=complaint_count,json=complaintCount,proto3" json:"complaintCount,omitempty"`
 	// A browser's ClientMessage. A connection that starts with one carries only that browser's messages.
 	BridgedMessage []byte `protobuf:"bytes,20,opt,name=bridged_message,json=bridgedMessage,proto3" json:"bridgedMessage,omitempty"`
+	// Of the shards that this node leads.
+	PathTotals []*PathTotal `protobuf:"bytes,210,rep,name=path_totals,json=pathTotals,proto3" json:"pathTotals,omitempty"`
 }
 
 func (x *Report) Reset() {
@@ -135,6 +137,48 @@ func (x *Report) GetBridgedMessage() []byte {
 		return x.BridgedMessage
 	}
 	return nil
+}
+
+func (x *Report) GetPathTotals() []*PathTotal {
+	if x != nil {
+		return x.PathTotals
+	}
+	return nil
+}
+
+// PathTotal is the bytes that the relay has sent on a path since its reservation, with IP, UDP and TURN headers.
+type PathTotal struct {
+	unknownFields []byte
+	SessionId     string `protobuf:"bytes,1,opt,name=session_id,json=sessionId,proto3" json:"sessionId,omitempty"`
+	PathId        uint32 `protobuf:"varint,2,opt,name=path_id,json=pathId,proto3" json:"pathId,omitempty"`
+	TotalBytes    uint64 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"totalBytes,omitempty"`
+}
+
+func (x *PathTotal) Reset() {
+	*x = PathTotal{}
+}
+
+func (*PathTotal) ProtoMessage() {}
+
+func (x *PathTotal) GetSessionId() string {
+	if x != nil {
+		return x.SessionId
+	}
+	return ""
+}
+
+func (x *PathTotal) GetPathId() uint32 {
+	if x != nil {
+		return x.PathId
+	}
+	return 0
+}
+
+func (x *PathTotal) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
 }
 
 // Hello describes one run of a relay process. Rates are in bits per second.
@@ -582,6 +626,7 @@ func (m *Report) CloneVT() *Report {
 	r.RejectedShards = protobuf_go_lite.CloneSlice(m.RejectedShards)
 	r.Tickets = protobuf_go_lite.CloneBytesSlice(m.Tickets)
 	r.BridgedMessage = protobuf_go_lite.CloneBytes(m.BridgedMessage)
+	r.PathTotals = protobuf_go_lite.CloneVTSlice(m.PathTotals)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -589,6 +634,24 @@ func (m *Report) CloneVT() *Report {
 }
 
 func (m *Report) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *PathTotal) CloneVT() *PathTotal {
+	if m == nil {
+		return (*PathTotal)(nil)
+	}
+	r := new(PathTotal)
+	r.SessionId = m.SessionId
+	r.PathId = m.PathId
+	r.TotalBytes = m.TotalBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *PathTotal) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -770,11 +833,39 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.ComplaintCount != that.ComplaintCount {
 		return false
 	}
+	if !protobuf_go_lite.EqualVTSliceImplicit(this.PathTotals, that.PathTotals, func() *PathTotal { return &PathTotal{} }) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Report) EqualMessageVT(thatMsg any) bool {
 	that, ok := thatMsg.(*Report)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PathTotal) EqualVT(that *PathTotal) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SessionId != that.SessionId {
+		return false
+	}
+	if this.PathId != that.PathId {
+		return false
+	}
+	if this.TotalBytes != that.TotalBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PathTotal) EqualMessageVT(thatMsg any) bool {
+	that, ok := thatMsg.(*PathTotal)
 	if !ok {
 		return false
 	}
@@ -1034,6 +1125,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.PathTotals) > 0 {
+		for iNdEx := len(m.PathTotals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PathTotals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.ComplaintCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ComplaintCount))
 		i--
@@ -1112,6 +1217,53 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PathTotal) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PathTotal) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PathTotal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TotalBytes != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TotalBytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.PathId != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PathId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.SessionId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SessionId)
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1585,6 +1737,23 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.KeptShare)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.BridgedMessage)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ComplaintCount)
+	for _, e := range m.PathTotals {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PathTotal) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.SessionId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.PathId)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TotalBytes)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1870,6 +2039,89 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ComplaintCount = 0
 			m.ComplaintCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathTotals", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.PathTotals = append(m.PathTotals, &PathTotal{})
+			if err := m.PathTotals[len(m.PathTotals)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PathTotal) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PathTotal: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PathTotal: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SessionId = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathId", wireType)
+			}
+			m.PathId = 0
+			m.PathId, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalBytes", wireType)
+			}
+			m.TotalBytes = 0
+			m.TotalBytes, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -113,6 +113,9 @@ func (c *connection) readReports(ctx context.Context, conn *control.Conn) error 
 		c.applyReportLocked(r, &report)
 		c.pool.mutex.Unlock()
 		c.checkTickets(report.Tickets)
+		if record := c.pool.config.RecordPathTotals; record != nil && len(report.PathTotals) > 0 {
+			record(report.PathTotals)
+		}
 	}
 }
 

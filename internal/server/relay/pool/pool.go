@@ -39,6 +39,8 @@ type Config struct {
 	AdmissionRate float64
 	// FindRevokedTickets, if not nil, must not block. It calls revoke later if any of tickets is revoked.
 	FindRevokedTickets func(tickets [][]byte, revoke func(revoked [][]byte))
+	// RecordPathTotals, if not nil, must not block.
+	RecordPathTotals func([]*control.PathTotal)
 	// Listener accepts the relays' control connections. The pool closes it.
 	Listener net.Listener
 	// TLS, if not nil, is the server side of mutual TLS. ClientCAs defaults to RootCAs.

@@ -4,6 +4,7 @@
 package reservation
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -70,6 +71,23 @@ func NewTable(owner Owner) *Table {
 func (t *Table) AllowsAllocation(username string) bool {
 	s := t.sessionsByUsername[username]
 	return s != nil && !s.isUnlisted
+}
+
+// IteratePaths yields the session ID and the settings of each path of a shard.
+func (t *Table) IteratePaths(shardID uint32) iter.Seq2[string, *control.Path] {
+	return func(yield func(string, *control.Path) bool) {
+		current := t.shards[shardID]
+		if current == nil {
+			return
+		}
+		for sessionID, s := range current.sessions {
+			for _, path := range s.paths {
+				if !yield(sessionID, path) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Apply applies update and renews its shard's lease. It returns false, and changes

@@ -4,6 +4,7 @@ import (
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -23,6 +24,9 @@ func (s *shard) handleCall(caller core.NodeID, call *nodewire.Call) {
 	switch call.Operation {
 	case nodewire.Operation_CREATE_SESSION:
 		command.Create = s.findSessionRefusal(call.SessionId) == ""
+		if s.leader.formatVersion >= usageFormat {
+			command.Invitation = call.Invitation
+		}
 	case nodewire.Operation_END_SESSION:
 		command.End = wire.Reason_OPERATOR_ENDED
 	case nodewire.Operation_RESTORE_SHARD:
@@ -100,6 +104,8 @@ func (s *shard) buildCallResult(call *nodewire.Call) *nodewire.CallResult {
 		}
 	case nodewire.Operation_LIST_CALLS:
 		result.Calls = s.listCalls(call.Query)
+	case nodewire.Operation_LIST_LIVE_CALL_IDS:
+		result.LiveCallIds = s.index.ListLiveCallIDs(tenant.Name(call.Query.GetTenant()).GetPrefix())
 	case nodewire.Operation_COUNT_SESSIONS:
 		result.StatusCounts = s.countStatuses()
 	case nodewire.Operation_BACK_UP_SHARD:
@@ -117,10 +123,10 @@ func (s *session) buildSummary() *nodewire.SessionSummary {
 	grant := s.state.Grant
 	latestFreeze, isFrozen := s.freezes.findLatestFreeze(s)
 	return &nodewire.SessionSummary{
-		Id: s.state.Id, Status: s.status, Reason: s.reason, Epoch: grant.Epoch, Step: grant.Step,
+		Id: s.state.Id, CallId: s.state.CallId, Status: s.status, Reason: s.reason, Epoch: grant.Epoch, Step: grant.Step,
 		ActivePathKind: grant.FindPath(wire.PathID(grant.ActivePath)).GetKind(), CreatedAtMs: s.state.CreatedAtMs,
 		FieldSubject: s.state.Field.GetSubject(), ExpertSubject: s.state.Expert.GetSubject(),
-		LatestFreeze: latestFreeze, IsFrozen: isFrozen,
+		InvitedSubjects: s.state.ListAbsentInvitees(), LatestFreeze: latestFreeze, IsFrozen: isFrozen,
 		FreezeCount: s.state.Freezes.GetCount(), FrozenMs: s.state.Freezes.GetTotalMs(),
 		LongestFreezeMs: max(s.state.GetLongestFreezeMs(), latestFreeze.GetDurationMs()), Site: s.state.GetSite(),
 		IsCaptureUnverified: !s.state.HasEnded() && s.getPeer(wire.Role_FIELD).report.GetIsCaptureUnverified(),

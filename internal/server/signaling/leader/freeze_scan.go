@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/freezetrend"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -89,7 +91,7 @@ func (c *freezeScan) runStep() int {
 		return len(c.sessionIDs)
 	case len(c.sessionIDs) > 0:
 		scanned := c.shard.viewSession(c.sessionIDs[0])
-		if c.sessionIDs = c.sessionIDs[1:]; scanned == nil {
+		if c.sessionIDs = c.sessionIDs[1:]; scanned == nil || !tenant.Name(c.period.GetTenant()).OwnsID(cmp.Or(scanned.state.CallId, scanned.state.Id)) {
 			return 1
 		}
 		freezes := describeFreezes(scanned)

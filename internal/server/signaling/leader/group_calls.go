@@ -7,6 +7,7 @@ import (
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -66,7 +67,9 @@ func (s *shard) buildCallDetail(call *registry.Call) *nodewire.CallDetail {
 }
 
 func (s *shard) listCalls(query *nodewire.ListQuery) (details []*nodewire.CallDetail) {
-	calls := slices.DeleteFunc(s.registry.ListCalls(), func(call *registry.Call) bool { return call.Id <= query.GetAfter() })
+	calls := slices.DeleteFunc(s.registry.ListCalls(), func(call *registry.Call) bool {
+		return call.Id <= query.GetAfter() || !tenant.Name(query.GetTenant()).OwnsID(call.Id)
+	})
 	for _, call := range calls[:min(len(calls), int(query.GetLimit()))] {
 		details = append(details, s.buildCallDetail(call))
 	}

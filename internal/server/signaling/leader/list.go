@@ -5,6 +5,7 @@ import (
 
 	"github.com/galewright/galewright/internal/server/registry/sessionindex"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/tenant"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -15,7 +16,7 @@ const maxStartJitterMs = 50
 func (s *shard) listSessions(request *nodewire.ListQuery, result *nodewire.CallResult) {
 	query := sessionindex.Query{
 		After: request.GetAfter(), Limit: int(request.GetLimit()), Statuses: request.GetStatuses(),
-		Search: request.GetSearch(), Subject: request.GetSubject(),
+		Search: request.GetSearch(), Subject: request.GetSubject(), IDPrefix: tenant.Name(request.GetTenant()).GetPrefix(),
 		MinFreezeMs: request.GetMinFreezeMs(), FrozenAfterMs: request.GetFrozenAfterMs(),
 		NowMs: s.config.Clock.GetWallTime().UnixMilli(), MaxSkipCount: int(request.GetMaxSkipCount()),
 	}

@@ -57,8 +57,9 @@ type session struct {
 	// loadedAt is when this leader took over the session.
 	loadedAt time.Time
 	// healthyAt is the last time at which both peers were known to be healthy or paused.
-	healthyAt time.Time
-	freezes   freezeTracker
+	healthyAt   time.Time
+	freezes     freezeTracker
+	relayTotals relayTotals
 }
 
 func (s *shard) addSession(state *registry.Session, now time.Time) *session {

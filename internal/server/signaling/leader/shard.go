@@ -105,6 +105,7 @@ func (s *shard) proposeCommand(command *registry.Command, done func(registry.Res
 		return
 	}
 	s.setCommonFields(command)
+	s.attachRelayTotals(command)
 	s.sessions[command.SessionId].attachFieldRegion(command)
 	if target := s.sessions[command.SessionId]; target != nil {
 		done = target.freezes.attachEvidence(target, command, done)

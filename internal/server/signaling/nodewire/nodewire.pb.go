@@ -71,39 +71,43 @@ const (
 	// These need registry format 5. INSPECT_CALL uses only the call_id of Call.call_change.
 	Operation_CHANGE_CALL  Operation = 30
 	Operation_INSPECT_CALL Operation = 31
-	// Uses only after and limit of the query.
+	// Uses only after, limit and tenant of the query.
 	Operation_LIST_CALLS Operation = 32
+	// Uses only tenant of the query.
+	Operation_LIST_LIVE_CALL_IDS Operation = 210
 )
 
 // Enum value maps for Operation.
 var (
 	Operation_name = map[int32]string{
-		0:  "NO_OPERATION",
-		1:  "CREATE_SESSION",
-		2:  "END_SESSION",
-		3:  "INSPECT_SESSION",
-		4:  "LIST_SESSIONS",
-		5:  "COUNT_SESSIONS",
-		6:  "BACK_UP_SHARD",
-		7:  "RESTORE_SHARD",
-		20: "SUMMARIZE_FREEZES",
-		30: "CHANGE_CALL",
-		31: "INSPECT_CALL",
-		32: "LIST_CALLS",
+		0:   "NO_OPERATION",
+		1:   "CREATE_SESSION",
+		2:   "END_SESSION",
+		3:   "INSPECT_SESSION",
+		4:   "LIST_SESSIONS",
+		5:   "COUNT_SESSIONS",
+		6:   "BACK_UP_SHARD",
+		7:   "RESTORE_SHARD",
+		20:  "SUMMARIZE_FREEZES",
+		30:  "CHANGE_CALL",
+		31:  "INSPECT_CALL",
+		32:  "LIST_CALLS",
+		210: "LIST_LIVE_CALL_IDS",
 	}
 	Operation_value = map[string]int32{
-		"NO_OPERATION":      0,
-		"CREATE_SESSION":    1,
-		"END_SESSION":       2,
-		"INSPECT_SESSION":   3,
-		"LIST_SESSIONS":     4,
-		"COUNT_SESSIONS":    5,
-		"BACK_UP_SHARD":     6,
-		"RESTORE_SHARD":     7,
-		"SUMMARIZE_FREEZES": 20,
-		"CHANGE_CALL":       30,
-		"INSPECT_CALL":      31,
-		"LIST_CALLS":        32,
+		"NO_OPERATION":       0,
+		"CREATE_SESSION":     1,
+		"END_SESSION":        2,
+		"INSPECT_SESSION":    3,
+		"LIST_SESSIONS":      4,
+		"COUNT_SESSIONS":     5,
+		"BACK_UP_SHARD":      6,
+		"RESTORE_SHARD":      7,
+		"SUMMARIZE_FREEZES":  20,
+		"CHANGE_CALL":        30,
+		"INSPECT_CALL":       31,
+		"LIST_CALLS":         32,
+		"LIST_LIVE_CALL_IDS": 210,
 	}
 )
 
@@ -1281,6 +1285,8 @@ type Call struct {
 	AcceptsResultChannels bool                 `protobuf:"varint,8,opt,name=accepts_result_channels,json=acceptsResultChannels,proto3" json:"acceptsResultChannels,omitempty"`
 	FreezePeriod          *FreezePeriod        `protobuf:"bytes,20,opt,name=freeze_period,json=freezePeriod,proto3" json:"freezePeriod,omitempty"`
 	CallChange            *registry.CallChange `protobuf:"bytes,30,opt,name=call_change,json=callChange,proto3" json:"callChange,omitempty"`
+	// With CREATE_SESSION.
+	Invitation *registry.Invitation `protobuf:"bytes,210,opt,name=invitation,proto3" json:"invitation,omitempty"`
 }
 
 func (x *Call) Reset() {
@@ -1359,11 +1365,20 @@ func (x *Call) GetCallChange() *registry.CallChange {
 	return nil
 }
 
+func (x *Call) GetInvitation() *registry.Invitation {
+	if x != nil {
+		return x.Invitation
+	}
+	return nil
+}
+
 // The minutes from first to last, inclusive. Each is a Unix time divided by 60.
 type FreezePeriod struct {
 	unknownFields []byte
 	FirstMinute   int64 `protobuf:"varint,1,opt,name=first_minute,json=firstMinute,proto3" json:"firstMinute,omitempty"`
 	LastMinute    int64 `protobuf:"varint,2,opt,name=last_minute,json=lastMinute,proto3" json:"lastMinute,omitempty"`
+	// As in ListQuery.
+	Tenant string `protobuf:"bytes,210,opt,name=tenant,proto3" json:"tenant,omitempty"`
 }
 
 func (x *FreezePeriod) Reset() {
@@ -1384,6 +1399,13 @@ func (x *FreezePeriod) GetLastMinute() int64 {
 		return x.LastMinute
 	}
 	return 0
+}
+
+func (x *FreezePeriod) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 // Keeps a delayed copy of a call from taking effect after its caller has a result or has given up. The call executes
@@ -1445,6 +1467,8 @@ type ListQuery struct {
 	MaxSkipCount uint32 `protobuf:"varint,9,opt,name=max_skip_count,json=maxSkipCount,proto3" json:"maxSkipCount,omitempty"`
 	// A sessionindex.Order.
 	FreezeOrder uint32 `protobuf:"varint,10,opt,name=freeze_order,json=freezeOrder,proto3" json:"freezeOrder,omitempty"`
+	// From registry format 5: only the sessions and calls of this tenant. Empty selects all.
+	Tenant string `protobuf:"bytes,210,opt,name=tenant,proto3" json:"tenant,omitempty"`
 }
 
 func (x *ListQuery) Reset() {
@@ -1523,6 +1547,13 @@ func (x *ListQuery) GetFreezeOrder() uint32 {
 	return 0
 }
 
+func (x *ListQuery) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type CallResult struct {
 	unknownFields []byte
 	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1545,6 +1576,8 @@ type CallResult struct {
 	Freezes      *FreezeSummary `protobuf:"bytes,15,opt,name=freezes,proto3" json:"freezes,omitempty"`
 	// Empty if the call does not exist. With CHANGE_CALL, rejection tells why the change did not apply.
 	Calls []*CallDetail `protobuf:"bytes,30,rep,name=calls,proto3" json:"calls,omitempty"`
+	// As sessionindex.Index.ListLiveCallIDs returns them.
+	LiveCallIds []string `protobuf:"bytes,210,rep,name=live_call_ids,json=liveCallIds,proto3" json:"liveCallIds,omitempty"`
 }
 
 func (x *CallResult) Reset() {
@@ -1637,6 +1670,13 @@ func (x *CallResult) GetCalls() []*CallDetail {
 	return nil
 }
 
+func (x *CallResult) GetLiveCallIds() []string {
+	if x != nil {
+		return x.LiveCallIds
+	}
+	return nil
+}
+
 type CallDetail struct {
 	unknownFields []byte
 	Call          *registry.Call `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
@@ -1687,7 +1727,10 @@ type SessionSummary struct {
 	LongestFreezeMs uint32 `protobuf:"varint,15,opt,name=longest_freeze_ms,json=longestFreezeMs,proto3" json:"longestFreezeMs,omitempty"`
 	Site            string `protobuf:"bytes,16,opt,name=site,proto3" json:"site,omitempty"`
 	// From the field peer's newest report.
-	IsCaptureUnverified bool `protobuf:"varint,40,opt,name=is_capture_unverified,json=isCaptureUnverified,proto3" json:"isCaptureUnverified,omitempty"`
+	IsCaptureUnverified bool   `protobuf:"varint,40,opt,name=is_capture_unverified,json=isCaptureUnverified,proto3" json:"isCaptureUnverified,omitempty"`
+	CallId              string `protobuf:"bytes,210,opt,name=call_id,json=callId,proto3" json:"callId,omitempty"`
+	// The invited subjects that neither peer has.
+	InvitedSubjects []string `protobuf:"bytes,211,rep,name=invited_subjects,json=invitedSubjects,proto3" json:"invitedSubjects,omitempty"`
 }
 
 func (x *SessionSummary) Reset() {
@@ -1813,6 +1856,20 @@ func (x *SessionSummary) GetIsCaptureUnverified() bool {
 		return x.IsCaptureUnverified
 	}
 	return false
+}
+
+func (x *SessionSummary) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *SessionSummary) GetInvitedSubjects() []string {
+	if x != nil {
+		return x.InvitedSubjects
+	}
+	return nil
 }
 
 // The recorded and open freezes that overlap a FreezePeriod.
@@ -2845,6 +2902,7 @@ func (m *Call) CloneVT() *Call {
 	r.Guard = protobuf_go_lite.CloneVTValue(m.Guard)
 	r.FreezePeriod = protobuf_go_lite.CloneVTValue(m.FreezePeriod)
 	r.CallChange = protobuf_go_lite.CloneVTValue(m.CallChange)
+	r.Invitation = protobuf_go_lite.CloneVTValue(m.Invitation)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2862,6 +2920,7 @@ func (m *FreezePeriod) CloneVT() *FreezePeriod {
 	r := new(FreezePeriod)
 	r.FirstMinute = m.FirstMinute
 	r.LastMinute = m.LastMinute
+	r.Tenant = m.Tenant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2904,6 +2963,7 @@ func (m *ListQuery) CloneVT() *ListQuery {
 	r.FrozenAfterMs = m.FrozenAfterMs
 	r.MaxSkipCount = m.MaxSkipCount
 	r.FreezeOrder = m.FreezeOrder
+	r.Tenant = m.Tenant
 	r.Statuses = protobuf_go_lite.CloneSlice(m.Statuses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2932,6 +2992,7 @@ func (m *CallResult) CloneVT() *CallResult {
 	r.Snapshot = protobuf_go_lite.CloneBytes(m.Snapshot)
 	r.Freezes = protobuf_go_lite.CloneVTValue(m.Freezes)
 	r.Calls = protobuf_go_lite.CloneVTSlice(m.Calls)
+	r.LiveCallIds = protobuf_go_lite.CloneSlice(m.LiveCallIds)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2980,7 +3041,9 @@ func (m *SessionSummary) CloneVT() *SessionSummary {
 	r.LongestFreezeMs = m.LongestFreezeMs
 	r.Site = m.Site
 	r.IsCaptureUnverified = m.IsCaptureUnverified
+	r.CallId = m.CallId
 	r.LatestFreeze = protobuf_go_lite.CloneVTValue(m.LatestFreeze)
+	r.InvitedSubjects = protobuf_go_lite.CloneSlice(m.InvitedSubjects)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3874,6 +3937,9 @@ func (this *Call) EqualVT(that *Call) bool {
 	if !protobuf_go_lite.IsEqualVT(this.CallChange, that.CallChange) {
 		return false
 	}
+	if !protobuf_go_lite.IsEqualVT(this.Invitation, that.Invitation) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3894,6 +3960,9 @@ func (this *FreezePeriod) EqualVT(that *FreezePeriod) bool {
 		return false
 	}
 	if this.LastMinute != that.LastMinute {
+		return false
+	}
+	if this.Tenant != that.Tenant {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3967,6 +4036,9 @@ func (this *ListQuery) EqualVT(that *ListQuery) bool {
 	if this.FreezeOrder != that.FreezeOrder {
 		return false
 	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4017,6 +4089,9 @@ func (this *CallResult) EqualVT(that *CallResult) bool {
 		return false
 	}
 	if !protobuf_go_lite.EqualVTSliceImplicit(this.Calls, that.Calls, func() *CallDetail { return &CallDetail{} }) {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.LiveCallIds, that.LiveCallIds) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4106,6 +4181,12 @@ func (this *SessionSummary) EqualVT(that *SessionSummary) bool {
 		return false
 	}
 	if this.IsCaptureUnverified != that.IsCaptureUnverified {
+		return false
+	}
+	if this.CallId != that.CallId {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.InvitedSubjects, that.InvitedSubjects) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5830,6 +5911,18 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Invitation != nil {
+		size, err := m.Invitation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.CallChange != nil {
 		size, err := m.CallChange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5941,6 +6034,13 @@ func (m *FreezePeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Tenant) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Tenant)
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.LastMinute != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastMinute))
 		i--
@@ -6030,6 +6130,13 @@ func (m *ListQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Tenant) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Tenant)
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.FreezeOrder != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FreezeOrder))
 		i--
@@ -6111,6 +6218,15 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.LiveCallIds) > 0 {
+		for iNdEx := len(m.LiveCallIds) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.LiveCallIds[iNdEx])
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.Calls) > 0 {
 		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
@@ -6288,6 +6404,22 @@ func (m *SessionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.InvitedSubjects) > 0 {
+		for iNdEx := len(m.InvitedSubjects) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.InvitedSubjects[iNdEx])
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.CallId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.CallId)
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.IsCaptureUnverified {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.IsCaptureUnverified)
@@ -7569,6 +7701,10 @@ func (m *Call) SizeVT() (n int) {
 		l = m.CallChange.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	if m.Invitation != nil {
+		l = m.Invitation.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7581,6 +7717,7 @@ func (m *FreezePeriod) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FirstMinute)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastMinute)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.Tenant)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7614,6 +7751,7 @@ func (m *ListQuery) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FrozenAfterMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxSkipCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FreezeOrder)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.Tenant)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7651,6 +7789,7 @@ func (m *CallResult) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeStringSlice(2, m.LiveCallIds)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7699,6 +7838,8 @@ func (m *SessionSummary) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LongestFreezeMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.Site)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.IsCaptureUnverified)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.CallId)
+	n += protobuf_go_lite.SizeStringSlice(2, m.InvitedSubjects)
 	n += len(m.unknownFields)
 	return n
 }
@@ -10209,6 +10350,21 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Invitation", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Invitation == nil {
+				m.Invitation = &registry.Invitation{}
+			}
+			if err := m.Invitation.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -10269,6 +10425,16 @@ func (m *FreezePeriod) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Tenant = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -10503,6 +10669,16 @@ func (m *ListQuery) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Tenant = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -10703,6 +10879,16 @@ func (m *CallResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveCallIds", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LiveCallIds = append(m.LiveCallIds, v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -10989,6 +11175,26 @@ func (m *SessionSummary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.IsCaptureUnverified = bool(v)
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.CallId = v
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvitedSubjects", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InvitedSubjects = append(m.InvitedSubjects, v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

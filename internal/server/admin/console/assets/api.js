@@ -32,7 +32,9 @@ export async function sendRequest(method, path) {
   // A proxy answers for a dead node with a page that is not JSON.
   const body = await response?.json().catch(() => undefined);
   if (!body) throw new Error(noAnswerMessage);
-  if (!response.ok) throw new Error(errorMessages[body.code] ?? body.message, { cause: body.code });
+  // A GET request is forbidden only to a key of a tenant, which the node's message says.
+  const message = method === "GET" && body.code === "forbidden" ? undefined : errorMessages[body.code];
+  if (!response.ok) throw new Error(message ?? body.message, { cause: body.code });
   return body;
 }
 

@@ -4,7 +4,7 @@ import { createBadge, createColumns, createElement, createLink, createNote, crea
 import { formatNumber } from "./format.js";
 import { createHealthSection } from "./health.js";
 import { createNodeTable, createRelayTable, createSFUTable, createShardTable } from "./nodes.js";
-import { statuses } from "./session-list.js";
+import { renderSessionList, statuses } from "./session-list.js";
 
 // The number of samples that a node keeps.
 const maxSampleCount = 1800;
@@ -46,8 +46,17 @@ function createCharts(samples) {
     createChartSection("Admissions per second", ["granted"], (sample) => sample.admission_rate));
 }
 
+/** A key of a tenant may not read the cluster, so its overview is the list of its sessions. */
 export async function renderOverview() {
-  const [cluster, samples] = await Promise.all([fetchResource("cluster"), fetchSamples()]);
+  try {
+    return createOverview(...await Promise.all([fetchResource("cluster"), fetchSamples()]));
+  } catch (error) {
+    if (error.cause !== "forbidden") throw error;
+    return renderSessionList(new URLSearchParams({ view: "sessions" }));
+  }
+}
+
+function createOverview(cluster, samples) {
   return [
     createElement("div", { class: "title" },
       createElement("h1", {}, "Overview"),

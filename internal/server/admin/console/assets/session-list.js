@@ -27,12 +27,15 @@ export function createFilterLinks(title, filter, choices) {
 
 export const createSiteLink = (site) => site && createLink({ view: "sessions", search: site }, createElement("bdi", {}, site));
 
+const listUsers = (session) => [
+  session.field_subject, session.expert_subject, ...(session.invited_subjects ?? []).map((subject) => `${subject} (invited)`),
+].filter(Boolean);
+
 export const sessionColumns = {
   Session: (session) => createLink({ session: session.id }, session.id),
   Status: (session) => createBadge(session.status),
   Reason: (session) => formatEnum(session.reason),
-  Users: (session) =>
-    createElement("bdi", {}, [session.field_subject, session.expert_subject].filter(Boolean).join(", ")),
+  Users: (session) => createElement("bdi", {}, listUsers(session).join(", ")),
   Site: (session) => createSiteLink(session.site),
 };
 
