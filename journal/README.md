@@ -146,6 +146,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 
 ## Relays and operations
 
+- [Tenants, their call limit and usage](tenants.md)
 - [Relay: which credentials it honours, and where paths go](relay-fencing.md)
 - [Relay: the forwarding path](relay-forwarding.md)
 - [Sharing a full relay](relay-sharing.md)

@@ -45,6 +45,10 @@ type Settings struct {
 	// AdmissionPerSecond and RelayMbps select the product's defaults if 0.
 	AdmissionPerSecond float64
 	RelayMbps          float64
+	// RelayPathMbps is the relays' max-path-mbps, or 0 for the default.
+	RelayPathMbps float64
+	// WebhookURL, if set, receives the events.
+	WebhookURL string
 	// IdleTimeout and Retention are as in signaling.Policy.
 	IdleTimeout, Retention time.Duration
 	// ChargeElidedBytes makes relays count the nominal size of byte-scaled packets.

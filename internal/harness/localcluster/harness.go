@@ -17,6 +17,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/subprocess"
 	"github.com/galewright/galewright/internal/platform/network/bundle"
 	"github.com/galewright/galewright/internal/server/admin"
+	"github.com/galewright/galewright/internal/server/admin/webhook"
 	"github.com/galewright/galewright/internal/server/admission"
 	"github.com/galewright/galewright/internal/server/files"
 	"github.com/galewright/galewright/internal/server/gctuning"
@@ -141,7 +142,7 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 			replication.Member{ID: mesh.NodeID(index + 1), Address: member.getAddress(meshPort).String()},
 		)
 	}
-	server, err := spec.Manifest.newAdminServer(endpoint)
+	server, err := spec.Manifest.newAdminServer(endpoint, spec.Settings)
 	if err != nil {
 		return err
 	}
@@ -198,6 +199,7 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFu
 		MinPort: endpoint.MinRelayedPort, MaxPort: endpoint.MaxRelayedPort,
 		Dial: dial, ControlTLS: nodeTLS, Logger: slog.Default(),
 		EgressLimit:     int64(spec.Settings.RelayMbps * 1e6),
+		MaxPathRate:     int64(spec.Settings.RelayPathMbps * 1e6),
 		TrustedNetworks: append(relay.ListLoopbackNetworks(), spec.Settings.PeerNetworks...),
 	}
 	for _, node := range spec.Manifest.Signaling {
@@ -222,7 +224,7 @@ func (h *harness) startRelay(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFu
 	if spec.Settings.ChargeElidedBytes {
 		config.Simulation.MeasurePayload = bundle.Measure
 	}
-	server, err := spec.Manifest.newAdminServer(endpoint)
+	server, err := spec.Manifest.newAdminServer(endpoint, spec.Settings)
 	if err != nil {
 		return err
 	}
@@ -273,16 +275,17 @@ func readLiveHeapBytes() int64 {
 	return int64(samples[0].Value.Uint64())
 }
 
-func (m *Manifest) newAdminServer(endpoint Endpoint) (*admin.Server, error) {
+func (m *Manifest) newAdminServer(endpoint Endpoint, settings Settings) (*admin.Server, error) {
 	listeners, err := endpoint.listenTCP(adminPort)
 	if err != nil {
 		return nil, err
 	}
 	return admin.NewServer(
 		admin.Config{
-			Listener: listeners[0],
-			Secrets:  admin.Secrets{APIKeys: []string{m.deriveAPIKey()}},
-			Logger:   slog.Default(),
+			Listener:   listeners[0],
+			Secrets:    admin.Secrets{APIKeys: []string{m.deriveAPIKey()}, WebhookSecrets: []string{webhook.GenerateSecret()}},
+			WebhookURL: settings.WebhookURL,
+			Logger:     slog.Default(),
 		},
 	)
 }

@@ -29,7 +29,7 @@ func (h *harness) startSFU(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFunc
 	if config.Bucket, err = spec.openBucket(); err != nil {
 		return err
 	}
-	server, err := spec.Manifest.newAdminServer(endpoint)
+	server, err := spec.Manifest.newAdminServer(endpoint, spec.Settings)
 	if err == nil {
 		h.sfu, err = server.StartSFU(config)
 	}

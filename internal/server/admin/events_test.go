@@ -118,8 +118,10 @@ func TestUndeliveredEventsSurviveLeaderFailoverUnchanged(t *testing.T) {
 	testsupport.WaitUntil(t, "five events were accepted", func() bool { return len(endpoint.copyBodies(200)) == 5 })
 	require.Equal(t, endpoint.copyBodies(500), endpoint.copyBodies(200))
 	events := endpoint.indexAcceptedEvents(t)
+	usage := events["session.ended"].Usage
+	require.EqualValues(t, 2, usage.JoinCount)
 	require.Equal(
-		t, api.EventData{SessionID: "s", Sequence: 5, Epoch: 4, Reason: "operator_ended"}, events["session.ended"],
+		t, api.EventData{SessionID: "s", Sequence: 5, Epoch: 4, Reason: "operator_ended", Usage: usage}, events["session.ended"],
 	)
 	require.Equal(t, "active", events["transfer.offered"].Transfer.State)
 	require.Equal(t, markupText, events["transfer.failed"].Transfer.Failure)

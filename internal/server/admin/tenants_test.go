@@ -143,6 +143,39 @@ func TestCallLimitRefusesOnlyNewCalls(t *testing.T) {
 	require.Equal(t, "acme", sendWithKey[api.CreatedSession](f, acmeKey, "POST /v1/sessions", `{"id": "third"}`, 200).Session.Tenant)
 }
 
+func TestWebhooksNameTheTenantAndThePeopleOfASession(t *testing.T) {
+	t.Parallel()
+	endpoint := startReceiver(t)
+	f := startTenantFixture(t, 0, endpoint.buildConfig())
+	created := sendWithKey[api.CreatedSession](f, acmeKey, "POST /v1/sessions", `{"field_subject": "ana", "expert_subject": "ben"}`, 200)
+	hello := f.NewHello(created.Session.ID, token.RoleField)
+	hello.Token = created.FieldToken.Token
+	f.Connect(1, hello).WaitForGrant(func(grant *wire.Grant) bool { return grant != nil })
+	require.Equal(t, []string{"ben"}, sendWithKey[api.Session](f, acmeKey, "DELETE /v1/sessions/"+created.Session.ID, "", 200).InvitedSubjects)
+	var events map[string]api.EventData
+	testsupport.WaitUntil(t, "the join, the leave and the end are delivered", func() bool {
+		events = endpoint.indexAcceptedEvents(t)
+		return events["participant.joined"].Participant != nil && events["participant.left"].Participant != nil && events["session.ended"].Usage != nil
+	})
+	left := events["participant.left"]
+	require.Equal(t, []string{"acme", "ana", "operator_ended"}, []string{left.Tenant, left.Participant.Name, left.Reason})
+	attendedMs := left.Participant.LeftAt.Sub(left.Participant.JoinedAt).Milliseconds()
+	require.Equal(t, api.Usage{DurationMs: attendedMs, JoinCount: 1, ParticipantMs: uint64(attendedMs)}, *events["session.ended"].Usage)
+}
+
+func TestSearchFindsInvitedUsersWhoNeverJoined(t *testing.T) {
+	t.Parallel()
+	f := startTenantFixture(t, 0, admin.Config{})
+	sendWithKey[api.CreatedSession](f, acmeKey, "POST /v1/sessions", `{"id": "blade", "expert_subject": "Chloe@example.com", "site": "North Sea"}`, 200)
+	sendWithKey[api.Invitations](f, acmeKey, "POST /v1/calls", surveyCall, 200)
+	call := sendWithKey[api.Invitations](f, acmeKey, "POST /v1/calls/survey/participants", `{"id": "b", "name": "Benedikt", "role": "expert"}`, 200).Call
+	sendWithKey[api.Session](f, acmeKey, "DELETE /v1/sessions/blade", "", 200)
+	require.Equal(t, []string{"acme__blade"}, f.listSessionIDs(acmeKey, "search=chloe@"))
+	require.Equal(t, []string{"acme__blade"}, f.listSessionIDs(apiKey, "search=north+sea"))
+	require.Equal(t, []string{call.Participants[1].SessionID}, f.listSessionIDs(apiKey, "search=benedikt"))
+	require.Empty(t, f.listSessionIDs(globexKey, "search=benedikt"))
+}
+
 func TestOneKeyCannotBelongToTwoTenants(t *testing.T) {
 	acme := admin.Tenant{APIKeys: []string{acmeKey}}
 	for _, secrets := range []admin.Secrets{
@@ -157,9 +190,11 @@ func TestOneKeyCannotBelongToTwoTenants(t *testing.T) {
 func TestConsoleShowsATenantOnlyItsSessions(t *testing.T) {
 	p := openPage(t)
 	f := startTenantFixture(t, 2, admin.Config{})
-	sendWithKey[api.CreatedSession](f, acmeKey, "POST /v1/sessions", `{"id": "blade"}`, 200)
+	sendWithKey[api.CreatedSession](f, acmeKey, "POST /v1/sessions", `{"id": "blade", "expert_subject": "chloe"}`, 200)
 	sendWithKey[api.CreatedSession](f, globexKey, "POST /v1/sessions", `{"id": "hull"}`, 200)
 	p.runUntilText("acme__blade", chromedp.Navigate(f.adminURLs[1]+"/#key="+acmeReadOnlyKey))
 	require.True(t, p.evaluateCondition("!document.body.innerText.includes('hull')"))
+	p.runUntilText(`Sessions matching "Chloe"`, chromedp.SendKeys(chromedp.CSS("#search input"), "Chloe\r"))
+	p.runUntilText("chloe (invited)")
 	p.runUntilText("Timeline", clickElement("td a[href*=session]"))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/server/relay"
+	"github.com/galewright/galewright/internal/server/relay/control"
 	"github.com/galewright/galewright/internal/server/settings"
 	"github.com/galewright/galewright/internal/wire"
 )
@@ -95,8 +96,8 @@ func (c *config) defineRelaySettings() {
 		&s.server.MaxPathRate,
 		"max-path-mbps",
 		fmt.Sprint(relay.DefaultMaxPathRate/bitsPerMegabit),
-		parseMegabits,
-		"highest `RATE` of one path in Mbit/s",
+		parsePathMegabits,
+		"highest `RATE` of one path in Mbit/s, such as 1.5",
 	)
 	settings.Add(
 		set,
@@ -136,6 +137,15 @@ func (c *config) defineRelaySettings() {
 func parseMegabits(text string) (int64, error) {
 	megabits, err := settings.ParseCount(text)
 	return int64(megabits) * bitsPerMegabit, err
+}
+
+// parsePathMegabits also accepts a fraction, down to the rate of minimal video.
+func parsePathMegabits(text string) (int64, error) {
+	megabits, err := settings.ParseRate(text)
+	if err != nil || megabits*bitsPerMegabit < control.MinPathRate || megabits > math.MaxInt32 {
+		return 0, fmt.Errorf("expected a number from %g to %d", float64(control.MinPathRate)/bitsPerMegabit, math.MaxInt32)
+	}
+	return int64(math.Round(megabits * bitsPerMegabit)), nil
 }
 
 func parseTrustedNetwork(text string) (netip.Prefix, error) {
