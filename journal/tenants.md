@@ -40,7 +40,7 @@ would otherwise put every session into every sweep. A relay cannot tell video fr
 | The same at 0.5 Mbit/s | 1,658,912 | 1,761,296 |
 | Direct, then relayed; 35 s | 9,533,263 | 9,715,648 |
 
-The difference is about one second of traffic. Waiting for the relay's last total would delay the end of a session, and make it depend on a relay.
+The difference equals one or two seconds of traffic. Waiting for the relay's last total would delay the end of a session, and make it depend on a relay.
 
 ## The bitrate limit
 
