@@ -37,8 +37,9 @@ func (f fixture) requireOnlyUsage(expected *registry.Usage) {
 	require.True(f.t, expected.EqualVT(usages[0]), "the usage is %+v", usages[0])
 }
 
-func newRelayTotals(id string, pathID uint32, totalBytes uint64) []*registry.RelayTotal {
-	return []*registry.RelayTotal{{SessionId: id, PathId: pathID, TotalBytes: totalBytes}}
+// newRelayTotals is for path 2, the first relay path of a session.
+func newRelayTotals(id string, totalBytes uint64) []*registry.RelayTotal {
+	return []*registry.RelayTotal{{SessionId: id, PathId: 2, TotalBytes: totalBytes}}
 }
 
 func TestHandoverIsALeaveAndAJoinButAReloadIsNeither(t *testing.T) {
@@ -71,7 +72,7 @@ func TestRelayedBytesCountOnceUnderTheCauseOfTheirTime(t *testing.T) {
 	f := newJoiningFixture(t)
 	applyRequest := func(request *wire.Request, totalBytes uint64) {
 		command := f.buildCommand(expert, f.getSession().Grant.Epoch, request)
-		command.RelayTotals = newRelayTotals(sessionID, 2, totalBytes)
+		command.RelayTotals = newRelayTotals(sessionID, totalBytes)
 		f.applyWithEvents(1000, command)
 	}
 	applyRequest(registrytest.NewJoin(), 0)
@@ -79,9 +80,9 @@ func TestRelayedBytesCountOnceUnderTheCauseOfTheirTime(t *testing.T) {
 	applyRequest(registrytest.NewAttempt(wire.Outcome_RECOVERED, wire.Step_RELAY_FALLBACK, 2), 120)
 	applyRequest(registrytest.NewCompletion(2), 1120)
 	for _, repeatedBytes := range []uint64{1120, 50} {
-		f.applyWithEvents(1000, &registry.Command{SetDegraded: new(false), RelayTotals: newRelayTotals(sessionID, 2, repeatedBytes)})
+		f.applyWithEvents(1000, &registry.Command{SetDegraded: new(false), RelayTotals: newRelayTotals(sessionID, repeatedBytes)})
 	}
-	f.applyWithEvents(1000, &registry.Command{End: wire.Reason_OPERATOR_ENDED, RelayTotals: newRelayTotals(sessionID, 2, 5120)})
+	f.applyWithEvents(1000, &registry.Command{End: wire.Reason_OPERATOR_ENDED, RelayTotals: newRelayTotals(sessionID, 5120)})
 	f.requireOnlyUsage(&registry.Usage{NoDirectPathBytes: 100, StandbyBytes: 20, DirectPathFailedBytes: 5000})
 }
 
@@ -96,7 +97,7 @@ func TestUsageOfACallIncludesTheUploadsAfterItsEnd(t *testing.T) {
 	f.joinLeg("ben", expert, 3)
 	f.changeCall(&registry.CallChange{End: true})
 	require.Empty(t, f.listUsages())
-	f.applyAtTime(&registry.Command{Sweep: &registry.Sweep{IdleTimeoutMs: 1000, RetentionMs: 1000}, RelayTotals: newRelayTotals(uploadLegID, 2, 700)})
+	f.applyAtTime(&registry.Command{Sweep: &registry.Sweep{IdleTimeoutMs: 1000, RetentionMs: 1000}, RelayTotals: newRelayTotals(uploadLegID, 700)})
 	f.completeUpload(7)
 	f.requireOnlyUsage(&registry.Usage{FirstJoinAtMs: 1_000_000, LastLeaveAtMs: 1_000_000, JoinCount: 2, NoDirectPathBytes: 700})
 }
