@@ -61,8 +61,8 @@ type FrameHeader struct {
 type Frame struct {
 	FrameHeader
 	Payload []byte
-	// Hidden is true if later frames need this one, but the other decoder has a better
-	// picture. It is always false without a Config.ThumbnailDecoder.
+	// Hidden is true if later frames need this one, but a better or newer picture has been shown. Decode it, and do not
+	// show it. It is always false between two peers without a Config.ThumbnailDecoder.
 	Hidden bool
 }
 

@@ -71,7 +71,7 @@ type Frame struct {
 	// CapturedAtUs is on the sender's clock.
 	CapturedAtUs int64
 	Keyframe     bool
-	// Hidden means that later frames need this one, but that the other decoder has a better picture.
+	// Hidden means that later frames need this one, but that a better or newer picture has been shown.
 	Hidden bool
 }
 

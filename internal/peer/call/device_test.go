@@ -395,3 +395,15 @@ func TestTrackOnADirectLegNamesItsPublisher(t *testing.T) {
 		require.Equal(t, []string{"", "ben", "ben"}, []string{statuses[0].Publisher, statuses[1].Publisher, statuses[2].Publisher})
 	})
 }
+
+func TestViewerThatRestartsOnAnEarlierKeyframeShowsNoOlderPicture(t *testing.T) {
+	forEachSeed(t, registry.Topology_TOPOLOGY_SFU, func(t *testing.T, c *cluster) {
+		_, expert := c.startPair(office)
+		for range 3 {
+			// The SFU continues a viewer that needs a keyframe from the newest one of the thumbnail.
+			expert.scheduleEvent(0, func(now time.Duration) { expert.device.HandleDecodeFailure(now, wire.StreamID{}) })
+			c.RunFor(3*time.Second + c.DrawDuration(time.Second))
+		}
+		require.True(t, slices.IsSorted(expert.displayed), "the picture went back in time")
+	})
+}

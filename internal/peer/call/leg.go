@@ -46,6 +46,8 @@ type leg struct {
 	// refusedOperations and refusedStreams are outputs whose failure the engine has yet to be told.
 	refusedOperations []transfer.Operation
 	refusedStreams    []wire.StreamID
+	// shownCaptureTimes has the capture time of each track's newest picture, on the clock of the leg's SFU.
+	shownCaptureTimes map[wire.TrackID]time.Duration
 
 	legState
 	// status, settings, grant, tracks and roster are the newest of the engine's outputs.

@@ -10,6 +10,13 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+const (
+	// captureTimeTolerance exceeds the difference between the capture times that an SFU gives two encodings of one picture.
+	captureTimeTolerance = 10 * time.Millisecond
+	// maxShownTrackCount bounds leg.shownCaptureTimes, which outlasts the tracks.
+	maxShownTrackCount = 256
+)
+
 // videoState orders the pictures of all legs. The publisher numbers its moves, and starts each with a
 // keyframe. A viewer follows a keyframe with a later number, and then refuses the earlier ones.
 type videoState struct {
@@ -54,7 +61,7 @@ func (v *videoState) handleSwitch(d *Device, next *leg) {
 func (l *leg) GrantAdopted(grant *wire.Grant) {
 	d, sfuRole := l.device, l.device.role.Other()
 	if previous := l.grant.GetGeneration(sfuRole); l.kind != directLeg && previous != 0 && grant.GetGeneration(sfuRole) != previous {
-		l.hasNewSFU = true
+		l.hasNewSFU, l.shownCaptureTimes = true, nil
 	}
 	if l.grant = grant; l != d.current || grant.Epoch == 0 && l.epochs.first != 0 {
 		return
@@ -78,8 +85,23 @@ func (l *leg) DecodeFrame(path wire.PathID, frame wire.Frame) {
 	if d.listed != nil && !d.admitFrame(l, frame.FrameHeader) {
 		return
 	}
+	if d.listed != nil && l.kind != directLeg {
+		l.hideOlderPicture(&frame.FrameHeader)
+	}
 	frame.Epoch += l.epochs.offset
 	d.output.DecodeFrame(l.getDriverID(path), frame)
+}
+
+// hideOlderPicture hides a reference that the SFU sends when it continues a viewer from an earlier keyframe.
+func (l *leg) hideOlderPicture(header *wire.FrameHeader) {
+	shownAt, hasPicture := l.shownCaptureTimes[header.Track]
+	if header.Hidden = header.Hidden || header.Repeated && hasPicture && header.CapturedAt < shownAt-captureTimeTolerance; header.Hidden {
+		return
+	}
+	if l.shownCaptureTimes == nil || !hasPicture && len(l.shownCaptureTimes) == maxShownTrackCount {
+		l.shownCaptureTimes = map[wire.TrackID]time.Duration{}
+	}
+	l.shownCaptureTimes[header.Track] = header.CapturedAt
 }
 
 // admitFrame reports whether a frame of the leg from goes to the decoder. If not, that leg must ask for a keyframe.

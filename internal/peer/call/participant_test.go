@@ -27,6 +27,8 @@ const (
 
 // participant is a device whose user talks and chats all the time. Each payload has its time on the cluster's clock.
 type participant struct {
+	// displayed has the capture time of each camera frame that an SDK would show, including the repeated ones.
+	displayed []time.Duration
 	*peer
 	id string
 	// isForwarding makes the technician's camera encode by itself.
@@ -149,7 +151,13 @@ func (p *participant) encodeFrame(plan engine.FramePlan) wire.Frame {
 func (p *participant) showFrame(frame wire.Frame) {
 	capturedAt, reference := decodeTime(frame.Payload), p.references[frame.StreamID]
 	require.True(p.cluster.t, frame.Keyframe || decodeTime(frame.Payload[8:]) == reference, "%s decodes %+v without its reference", p.id, frame.FrameHeader)
-	if p.references[frame.StreamID] = capturedAt; frame.Hidden || frame.Repeated {
+	if p.references[frame.StreamID] = capturedAt; frame.Hidden {
+		return
+	}
+	if frame.Track == wire.CameraTrack {
+		p.displayed = append(p.displayed, capturedAt)
+	}
+	if frame.Repeated {
 		return
 	}
 	if frame.Track != wire.CameraTrack {
