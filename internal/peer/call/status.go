@@ -79,6 +79,11 @@ func (d *Device) deriveStatus() (status engine.Status, expiresAt time.Duration) 
 		expiresAt = degradedAt
 	}
 	isWorking := status.Status == wire.Status_HEALTHY || status.Status == wire.Status_PAUSED
+	isInOutage := files.Status == wire.Status_RECOVERING || files.Status == wire.Status_DEGRADED
+	if current != d.primary && isInOutage && d.primary.HasUploads && !d.primary.isAnswering(d.now) {
+		// The primary leg's own reason, such as a closed connection, says nothing about the picture on the current one.
+		files.Reason = wire.Reason_FILE_STALLED
+	}
 	switch files.Reason {
 	case wire.Reason_FILE_STALLED:
 		if isWorking {

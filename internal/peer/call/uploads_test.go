@@ -57,3 +57,27 @@ func TestUploadOutlastsAnOperatorsEndThatPrecedesItsOffer(t *testing.T) {
 		return c.registry.FindTransfer(c.registry.GetSession("field"), 7).GetState() == wire.TransferState_TRANSFER_ACTIVE
 	}), failure)
 }
+
+func TestDirectCallIsNotHealthyWhileItsUploadReachesNoSFU(t *testing.T) {
+	c := newCluster(t, 1, registry.Topology_TOPOLOGY_AUTO)
+	field, expert := c.startPair(office)
+	for _, host := range c.sfus {
+		host.kill()
+	}
+	field.Output = blockedDisk{}
+	c.RunFor(20 * time.Second)
+	require.Equal(t, wire.Status_HEALTHY, field.status.Status, "without an upload")
+	field.scheduleEvent(0, func(now time.Duration) {
+		require.NoError(t, field.device.SendFile(now, &wire.OutgoingFile{Id: 7, File: catalogtest.DescribeFile("abc")}))
+	})
+	c.RunFor(2 * time.Second)
+	require.Equal(t, wire.Status_DEGRADED, field.status.Status)
+	require.Equal(t, wire.Reason_FILE_STALLED, field.status.Reason)
+	require.Equal(t, wire.Status_HEALTHY, expert.status.Status)
+
+	field.scheduleEvent(0, func(now time.Duration) {
+		require.NoError(t, field.device.ApplyAction(now, &wire.Action{Setting: wire.Setting_PAUSE_TRANSFER, Transfer: 7, Value: true}))
+	})
+	c.RunFor(time.Second)
+	require.Equal(t, wire.Status_HEALTHY, field.status.Status, "with a paused upload")
+}

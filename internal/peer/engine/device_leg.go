@@ -68,6 +68,8 @@ type DeviceLegState struct {
 	DegradedAt time.Duration
 	// UnconfirmedCount is the number of reliable messages that the other peer has not consumed.
 	UnconfirmedCount int
+	// HasUploads is true while the device has an unfinished outgoing file that its user has not paused.
+	HasUploads bool
 }
 
 // AsDeviceLeg returns the engine's controls for a call with several legs.
@@ -84,6 +86,9 @@ func (l DeviceLeg) GetState() DeviceLegState {
 		IsRemoteIdle: e.use.remote != wire.LegUse_LEG_USE_ACTIVE, IsVideoEnabled: e.intents.IsVideoEnabled(),
 		FreshUntil: e.tracks.LimitFreshness(e.monitor.GetFreshUntil()), UnconfirmedCount: e.plane.CountUnconfirmedMessages(),
 		DegradedAt: e.recovery.GetDegradedTime(), MainTrack: e.tracks.GetMainReceivedID(),
+		HasUploads: slices.ContainsFunc(e.state.OutgoingFiles, func(file *wire.OutgoingFile) bool {
+			return !slices.Contains(e.intents.GetLocal().PausedTransfers, file.Id)
+		}),
 	}
 }
 
