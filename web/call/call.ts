@@ -20,6 +20,7 @@ import { showParticipants } from "./participants-view.js";
 import { PhotoSharing } from "./photo-sharing.js";
 import { showPointers } from "./pointer-view.js";
 import { showShutter } from "./shutter-view.js";
+import { showRecording } from "./recording-view.js";
 import { describeStartError, LINK_PROBLEMS, ROLE_NAMES } from "./status-texts.js";
 import { showNoCall, showStatus } from "./status-view.js";
 import { StoredView } from "./stored-view.js";
@@ -86,6 +87,7 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   showShutter(session, devices, photos);
   showStatus(session, devices);
   showParticipants(session);
+  showRecording(session);
   showCallFiles(session, link);
   showPointers(session);
   showTracks(session, devices);

@@ -12,6 +12,7 @@ import type {
   MessagePageApi,
 } from "./engine-api/files.js";
 import type { LinkCommands, PathCommands, PathInputs } from "./engine-api/paths.js";
+import type { RecordingCommands, RecordingInputs } from "./engine-api/recording.js";
 import type { SignalingCommands, SignalingInputs, SignalingPageApi } from "./engine-api/signaling.js";
 import type { VideoCommands, VideoInputs, VideoPageApi } from "./engine-api/video.js";
 import type { InstanceRecord, VersionedState } from "./storage/state-store.js";
@@ -34,7 +35,8 @@ export interface EngineConfig {
 }
 
 /** The engine's inputs. `advance` must follow each group of them. */
-export interface Engine extends SignalingInputs, PathInputs, VideoInputs, AudioInputs, FileInputs, MessageInputs {
+export interface Engine
+  extends SignalingInputs, PathInputs, VideoInputs, AudioInputs, FileInputs, MessageInputs, RecordingInputs {
   /** Receives a batch of datagrams. Returns the milliseconds until the next call, or Infinity once the engine has stopped. */
   advance(incoming: Uint8Array): number;
   close(): void;
@@ -67,6 +69,7 @@ export interface EngineHost extends SignalingCommands, FileCommands, MessageComm
   readonly links: LinkCommands;
   readonly video: VideoCommands;
   readonly audio: AudioCommands;
+  readonly recording: RecordingCommands;
   saveState(state: Uint8Array): void;
   engineStopped(): void;
 }

@@ -86,6 +86,10 @@ export interface Status {
    * "auto" it can change in a call, and the files always go to the SFU.
    */
   usesSfu: boolean;
+  /** True while the service records the call. Tell every user. */
+  isRecorded: boolean;
+  /** The bytes of the recording that a technician's page has yet to upload. They need it to stay open. */
+  recordingBacklogSize: number;
   /** Names the cause of a problem or of the session's end, if it is known. */
   detail: string;
 }

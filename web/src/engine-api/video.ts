@@ -33,6 +33,9 @@ export interface VideoInputs {
   /** Follows each `frameCaptured`. Returns a plan if the same frame must be encoded as a thumbnail. */
   planThumbnail(trackId: number): FramePlan | null;
   frameEncoded(header: FrameHeader, payload: Uint8Array): void;
+  /** Follows each `frameCaptured`. Returns a plan if the same frame must be encoded for the call's recording. */
+  planRecordingFrame(trackId: number): FramePlan | null;
+  recordingFrameEncoded: (header: FrameHeader, payload: Uint8Array) => void;
   frameDecoded(pathId: number, header: FrameHeader): void;
   decodeFailed(isThumbnail: boolean, trackId: number): void;
   /** States that this peer's decoder applies the colour space that a frame names. */

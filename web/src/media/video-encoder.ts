@@ -41,6 +41,8 @@ function selectRateMode(codec: VideoCodec): RateMode {
 
 /** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
 export class FrameEncoder {
+  /** A restart makes a smaller keyframe and no oversized frame after it, but drops the frames that are pending. */
+  restartsAtKeyframe: boolean = true;
   private encoder: VideoEncoder | undefined;
   private codec: VideoCodec;
   private size: FrameSize = { width: 0, height: 0 };
@@ -82,6 +84,10 @@ export class FrameEncoder {
     return this.rate.needsRestart(bitsPerFrame);
   }
 
+  getCodec(): VideoCodec {
+    return this.codec;
+  }
+
   getSize(): FrameSize {
     return this.size;
   }
@@ -97,8 +103,8 @@ export class FrameEncoder {
       isChromium && this.codec === "vp8" && selectedSize.width * selectedSize.height === FOUR_THREAD_PIXEL_COUNT;
     const size = { width: selectedSize.width - (savesThreads ? 2 : 0), height: selectedSize.height };
     const { width, height } = this.getSize();
-    // A new encoder makes a smaller keyframe than a running one, and no oversized frame after it.
-    if (plan.keyframe || size.width !== width || size.height !== height) this.closeEncoder();
+    if ((plan.keyframe && this.restartsAtKeyframe) || size.width !== width || size.height !== height)
+      this.closeEncoder();
     const ownIndex = this.findUsableColorSpace(frame, plan);
     // Converted frames continue a stream in the default colour space, so only a stream in another one must restart.
     if (this.colorSpaceIndex !== DEFAULT_COLOR_SPACE_INDEX && this.colorSpaceIndex !== ownIndex) this.closeEncoder();
@@ -126,9 +132,13 @@ export class FrameEncoder {
     const timing = this.rate.takeTiming();
     const needsConversion = ownIndex !== this.colorSpaceIndex;
     const stamped = needsConversion ? this.converter.convertFrame(frame, size, timing) : new VideoFrame(frame, timing);
-    this.pending.push({ plan, timestamp: timing.timestamp, isReconfigured: !keyFrame && rateSettings !== undefined });
+    this.pending.push({
+      plan,
+      timestamp: timing.timestamp,
+      isReconfigured: !keyFrame && !plan.keyframe && rateSettings !== undefined,
+    });
     this.submittedAt = performance.now();
-    encoder.encode(stamped, { keyFrame });
+    encoder.encode(stamped, { keyFrame: keyFrame || plan.keyframe });
     stamped.close();
   }
 

@@ -5,6 +5,7 @@ import { CaptureClock } from "./capture-clock.js";
 import { EncoderLoad } from "./encoder-load.js";
 import { EncoderOvershoot } from "./encoder-overshoot.js";
 import { FrameHasher } from "./fingerprint.js";
+import { RecordingEncoder } from "./recording-encoder.js";
 import { ResolutionSelector, type FrameSize } from "./resolution.js";
 import { ThumbnailEncoder } from "./thumbnail-encoder.js";
 import { FrameEncoder } from "./video-encoder.js";
@@ -29,6 +30,7 @@ export class VideoSender {
   private readonly resolution: ResolutionSelector;
   private readonly encoder: FrameEncoder;
   private readonly thumbnailEncoder: ThumbnailEncoder;
+  private readonly recordingEncoder: RecordingEncoder;
   private readonly nominalIntervalMs: number;
   private frameIntervalMs: number;
   private capturedAt: number = 0;
@@ -55,6 +57,7 @@ export class VideoSender {
       },
     );
     this.thumbnailEncoder = new ThumbnailEncoder(enterEngine);
+    this.recordingEncoder = new RecordingEncoder(enterEngine, options.preferSharpness, this.load);
     this.isStillContent = options.stillContent;
     this.frameIntervalMs = this.nominalIntervalMs = 1000 / (options.frameRate || DEFAULT_FRAME_RATE);
   }
@@ -82,6 +85,7 @@ export class VideoSender {
     this.stopCapture();
     this.encoder.closeEncoder();
     this.thumbnailEncoder.close();
+    this.recordingEncoder.close();
   }
 
   /** Returns how many frames have been read from track processors. */
@@ -166,14 +170,16 @@ export class VideoSender {
     const { width, height } = this.getSize();
     if (plan) this.load.framePlanned(performance.now(), this.encoder.isBehind(), width * height);
     else this.overshoot.handleSkippedFrame();
+    const frameRate = Math.max(Math.round(1000 / this.frameIntervalMs), 1);
     if (plan && !this.encoder.isBusy()) {
       const camera = { width: frame.displayWidth, height: frame.displayHeight };
-      const frameRate = Math.max(Math.round(1000 / this.frameIntervalMs), 1);
       const isRestart = !plan.keyframe && this.encoder.needsRestart(plan.bitrate / frameRate);
       const size = this.resolution.selectSize(performance.now(), camera, plan.bitrate, plan.keyframe, isRestart);
       // A processor that has once fallen behind gets a larger picture from VP8.
       plan.allowsAv1 &&= this.load.maxPixelCount === Infinity;
       this.encoder.encodeFrame(frame, plan, size, frameRate);
     }
+    const recordingPlan = this.enterEngine().planRecordingFrame(this.trackId);
+    if (recordingPlan) this.recordingEncoder.encodeFrame(frame, recordingPlan, this.encoder.getCodec(), frameRate);
   }
 }

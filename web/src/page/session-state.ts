@@ -140,5 +140,7 @@ export function buildLocalStatus(status: Status["status"], reason: Status["reaso
     thumbnail: false,
     inBackground: false,
     usesSfu: false,
+    isRecorded: false,
+    recordingBacklogSize: 0,
   };
 }

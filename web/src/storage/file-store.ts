@@ -6,6 +6,7 @@ import { broadcastChange, reportFullStorage } from "./changes.js";
 import { Entry, listEntryNames, removeEntries } from "./entry.js";
 import { cacheUntilFailure, ignoreStorageFailure } from "./errors.js";
 import { listLegacyNames } from "./legacy-entries.js";
+import { findUpload, isLocator, type ReadableEntry } from "./recording-chunks.js";
 import { releaseReserve, requireReserve, resetReserve } from "./space-reserve.js";
 import type { StateStore } from "./state-store.js";
 import { commitWrites, type EntryWrite } from "./write-database.js";
@@ -23,7 +24,7 @@ export interface WriteRange {
 }
 
 interface CachedEntry {
-  entry: Promise<Entry>;
+  entry: Promise<ReadableEntry>;
   block?: { offset: number; bytes: Promise<Uint8Array> };
 }
 
@@ -157,9 +158,12 @@ export class FileStore {
     }
   }
 
-  private async openEntry(name: string): Promise<Entry> {
+  /** `name` may also be the locator of a recording's upload. */
+  private async openEntry(name: string): Promise<ReadableEntry> {
     if (this.refusal) throw this.refusal instanceof StorageDeniedError ? this.refusal.toNotFoundError() : this.refusal;
-    const entry = await Entry.findEntry(this.owner.key, name, (await this.listLegacyNames()).has(name));
+    const entry = isLocator(name)
+      ? await findUpload(this.owner.key, name)
+      : await Entry.findEntry(this.owner.key, name, (await this.listLegacyNames()).has(name));
     if (!entry) throw new DOMException(`${name} is missing`, "NotFoundError");
     return entry;
   }

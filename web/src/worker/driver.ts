@@ -11,6 +11,7 @@ import type { Statistics, UplinkCost } from "../types.js";
 import { formatSubprotocols, selectEarlyUrl } from "./early-hello.js";
 import { EngineLoop, loadEngineModule } from "./engine-loop.js";
 import { WorkerHost } from "./host.js";
+import { MAX_BUFFER_SIZE } from "./recording-buffer.js";
 import { StateWriter } from "./state-writer.js";
 import { StoreSupervisor } from "./store-supervisor.js";
 
@@ -52,16 +53,18 @@ export class EngineDriver {
     const audioReceiver = this.audio.receiver;
     const synchronizePicture = audioReceiver.synchronizePicture.bind(audioReceiver);
     this.video = proxy(new WorkerVideo(enterEngine, options.config, page, options.display, synchronizePicture));
-    const host = new WorkerHost(enterEngine, page, this.stateWriter, links, this.video, audioReceiver);
+    const host = new WorkerHost(enterEngine, page, this.stateWriter, links, this.video, audioReceiver, storage.files);
     const { urls, token } = options.config;
     const firstUrl = selectEarlyUrl(urls);
     const instanceId = crypto.getRandomValues(new Uint8Array(8));
     const rendezvousSecret = crypto.getRandomValues(new Uint8Array(16));
+    let chunkNames: string[] | undefined;
     const beginJoin = async (): Promise<InstanceRecord> => {
       const opened = await storage.openSession(options.fallbackState);
       stateVersion = opened.stateVersion ?? 0;
       const subprotocols = formatSubprotocols(token, instanceId, opened, rendezvousSecret);
       if (firstUrl) host.dialEarly(formatNodeUrl(firstUrl, "ws", "/v1/session"), subprotocols);
+      if (options.config.role === "field") chunkNames = await host.recording.listChunks();
       return opened;
     };
     const [createEngine, record] = await Promise.all([page.compileEngine().then(loadEngineModule), beginJoin()]);
@@ -69,6 +72,7 @@ export class EngineDriver {
     const mayLackChoices = options.isFallbackCurrent ? isFallbackUnused : await storage.mayLackState();
     const config = { ...options.config, ...record, firstUrl, instanceId, rendezvousSecret, mayLackChoices };
     this.loop = new EngineLoop(await createEngine(config, host, storage.files), links.incoming);
+    if (chunkNames) this.enterEngine().openRecordingBuffer(chunkNames, MAX_BUFFER_SIZE);
     this.audio.startReceivingBlocks();
     self.addEventListener("rtctransform", (event: Event): void =>
       links.attachTransformer((event as RTCTransformEvent).transformer),

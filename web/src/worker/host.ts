@@ -5,12 +5,14 @@ import type { LinkSet } from "../carrier/link-set.js";
 import type { AudioChannels } from "../media/audio-channels.js";
 import type { Transfer } from "../types.js";
 import { BRIDGE_SCHEME, BridgeSocket, type SignalingSocket } from "./bridge-socket.js";
+import { RecordingBuffer, type ChunkStore } from "./recording-buffer.js";
 import { listRendezvousUrls, RendezvousLink } from "./rendezvous-link.js";
 import { SocketDialer } from "./socket-dialer.js";
 import type { StateWriter } from "./state-writer.js";
 
 /** Performs the engine's I/O on WebSockets and the stored state. */
 export class WorkerHost implements EngineHost {
+  readonly recording: RecordingBuffer;
   private readonly dialer = new SocketDialer();
   private readonly sockets = new Map<number, SignalingSocket>();
   private readonly rendezvousLinks = new Map<number, RendezvousLink>();
@@ -26,7 +28,10 @@ export class WorkerHost implements EngineHost {
     readonly links: LinkSet,
     readonly video: VideoCommands,
     readonly audio: AudioChannels,
-  ) {}
+    files: ChunkStore,
+  ) {
+    this.recording = new RecordingBuffer(enterEngine, files, this.trackOperation.bind(this));
+  }
 
   /** Begins the engine's first dial, so that its handshakes overlap the loading of the engine. */
   dialEarly(url: string, subprotocols: string[]): void {

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import type { FramePlan } from "../../src/engine-api/video.js";
+import { mock, test } from "node:test";
+import type { FrameHeader, FramePlan } from "../../src/engine-api/video.js";
 import { buildTrailer, parseTrailer } from "../../src/media/color-space.js";
 import { convertToI420 } from "../../src/media/frame-converter.js";
+import { RecordingEncoder } from "../../src/media/recording-encoder.js";
 import { FrameEncoder } from "../../src/media/video-encoder.js";
 import type { VideoCodec } from "../../src/types.js";
 
@@ -71,4 +72,31 @@ test("a keyframe without a valid trailer has the default colour space", (): void
   for (const payload of [new Uint8Array(), new Uint8Array(20).fill(2), buildTrailer(4), buildTrailer(2).subarray(1)]) {
     assert.equal(parseTrailer(payload), 0);
   }
+});
+
+test("a recording's keyframe keeps the pending frames, and follows a frame that is dropped", (): void => {
+  const keyframes: boolean[] = [];
+  const outputs: (() => void)[] = [];
+  class SlowEncoder {
+    readonly configure = (): void => undefined;
+    constructor(private readonly callbacks: VideoEncoderInit) {}
+    encode({ timestamp }: VideoFrame, { keyFrame }: VideoEncoderEncodeOptions): void {
+      const chunk = { timestamp, type: keyFrame ? "key" : "delta", byteLength: 0, copyTo: (): void => undefined };
+      outputs.push((): void => this.callbacks.output(chunk as unknown as EncodedVideoChunk));
+    }
+  }
+  Object.assign(globalThis, { VideoEncoder: SlowEncoder, VideoFrame: StampedFrame });
+  const clock = mock.method(performance, "now", (): number => 0);
+  const engine = { recordingFrameEncoded: ({ keyframe }: FrameHeader): void => void keyframes.push(keyframe) };
+  const encoder = new RecordingEncoder((): typeof engine => engine, false, { maxPixelCount: Infinity });
+  const frame = { format: "I420", colorSpace: { matrix: null }, displayWidth: 640, displayHeight: 360 } as VideoFrame;
+  for (const plans of [
+    [true, false, true, true],
+    [false, false],
+  ]) {
+    for (const keyframe of plans) encoder.encodeFrame(frame, { bitrate: 1e6, keyframe } as FramePlan, "vp8", 15);
+    for (const emitOutput of outputs.splice(0)) emitOutput();
+  }
+  clock.mock.restore();
+  assert.deepEqual(keyframes, [true, false, true, true, false]);
 });

@@ -104,9 +104,9 @@ func (s Store) AddMissingDescription(id wire.TransferID, info *wire.FileInfo) er
 	return err
 }
 
-// OpenSource is a transferio.SourceOpener for imported sources.
-func (s Store) OpenSource(id wire.TransferID) (io.ReaderAt, error) {
-	source := s.getEntry(id, sourceSuffix)
+// OpenSource opens the content of an outgoing transfer. name is from GetSourceName, or the locator of a recording's upload.
+func (s Store) OpenSource(name string) (io.ReaderAt, error) {
+	source := entry{s.Directory, name}
 	_, err := source.ReadAt(nil, 0)
 	return source, err
 }

@@ -177,6 +177,6 @@ func TestImportedSourceExistsUntilRemoved(t *testing.T) {
 		t.Fatalf("ListSources() = %v, %v", ids, err)
 	}
 	expectError(t, s.RemoveSource(1), nil)
-	_, err = s.OpenSource(1)
+	_, err = s.OpenSource(GetSourceName(1))
 	expectError(t, err, fs.ErrNotExist)
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -41,7 +42,11 @@ func parseTransferID(text string) (wire.TransferID, error) {
 
 // openSource fails the transfer of a missing copy at once, because cleared browser storage does not return.
 func (p *peer) openSource(id wire.TransferID) (io.ReaderAt, error) {
-	source, err := p.files.OpenSource(id)
+	engineMutex.Lock()
+	// Only the upload of a recording has a locator.
+	name := cmp.Or(p.engine.FindOutgoingFile(id).GetSource(), filestore.GetSourceName(id))
+	engineMutex.Unlock()
+	source, err := p.files.OpenSource(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, transfer.ErrSourceMissing
 	}

@@ -17,6 +17,7 @@ func main() {
 			return exportMethods(
 				created.listSessionMethods(), created.listSignalingMethods(), created.listRendezvousMethods(),
 				created.listPathMethods(), created.listMediaMethods(), created.listTrackMethods(), created.listAudioDeviceMethods(),
+				created.listRecordingMethods(),
 			), nil
 		})
 	}))

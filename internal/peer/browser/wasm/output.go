@@ -46,6 +46,7 @@ func (p *peer) StatusChanged(status engine.Status) {
 		"audioReason": nil, "audioDelay": exportMilliseconds(status.AudioDelay),
 		"captureUnverified": status.CaptureUnverified, "thumbnail": status.Thumbnail,
 		"usesSfu": status.UsesSFU, "inBackground": status.InBackground,
+		"isRecorded": status.IsRecorded, "recordingBacklogSize": status.RecordingBacklogSize,
 	}
 	if status.Path != wire.PathKind_NO_PATH_KIND {
 		exported["path"] = exportEnum(status.Path)

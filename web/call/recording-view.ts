@@ -1,0 +1,31 @@
+// Tells everybody in a call that the service records it, and the technician what the recording still lacks.
+
+import type { Session } from "../src/index.js";
+import { createElement, findElement, setText } from "./dom.js";
+import { formatSize } from "./file-texts.js";
+
+const RECORDING_NOTICE = "This call is recorded. Paused video and muted speech are not.";
+
+function askBeforeClosing(event: Event): void {
+  event.preventDefault();
+}
+
+export function showRecording(session: Session): void {
+  // A cached index.html of an earlier release would lack these elements.
+  const badge = Object.assign(createElement("strong", "Recording"), { id: "recording", hidden: true });
+  findElement("#status").before(badge);
+  findElement("#remote-settings").before(
+    Object.assign(createElement("p", ""), { id: "recording-notice", role: "alert" }),
+    // It is no live region, because its figure keeps changing.
+    Object.assign(createElement("p", ""), { id: "recording-backlog" }),
+  );
+  const renderRecording = (): void => {
+    const { isRecorded, recordingBacklogSize: size } = session.status;
+    badge.hidden = !isRecorded;
+    setText("#recording-notice", isRecorded ? RECORDING_NOTICE : "");
+    setText("#recording-backlog", size > 0 ? `Recording still to upload: ${formatSize(size)}.` : "");
+    if (size > 0 && session.settings.local.finishesUploads) addEventListener("beforeunload", askBeforeClosing);
+    else removeEventListener("beforeunload", askBeforeClosing);
+  };
+  for (const name of ["status", "settings"] as const) session.on(name, renderRecording);
+}
