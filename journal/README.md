@@ -113,6 +113,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [A browser's chunks are only in IndexedDB](browser-chunks-in-indexeddb.md)
 - [Calls where the browser denies storage](denied-storage.md)
 - [Downloads from the call page](call-page-downloads.md)
+- [A remote shutter, and marks on a sharp still](marks-on-stills.md)
 
 ## Registry and signaling
 
