@@ -25,14 +25,14 @@ func newCallsCommand() *cobra.Command {
 		})
 	return newCommandGroup("calls", "Create calls of up to eight people, and add and remove participants",
 		newCreateCallCommand(), newAddParticipantCommand(), remove, list,
-		newCallCommand("inspect", "Show a call's participants and their statuses", http.MethodGet),
-		newCallCommand("end", "End a call for everybody", http.MethodDelete))
+		newCallCommand("inspect", "Show a call's participants and their statuses", http.MethodGet, ""),
+		newCallCommand("end", "End a call for everybody", http.MethodDelete, ""))
 }
 
-func newCallCommand(name, summary, method string) *cobra.Command {
+func newCallCommand(name, summary, method, subresource string) *cobra.Command {
 	return configureAPICommand(&cobra.Command{Use: name + " CALL", Short: summary, Args: cobra.ExactArgs(1)}, display.WriteCall,
 		func(ctx context.Context, client *api.Client, args []string) (api.CallRecord, error) {
-			return api.RequestCall[api.CallRecord](ctx, client, method, args[0], "", nil)
+			return api.RequestCall[api.CallRecord](ctx, client, method, args[0], subresource, nil)
 		})
 }
 

@@ -24,7 +24,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newSignalingCommand(), newRelayCommand(), newSFUCommand(), newGenerateCommand(), newRotateCommand(),
-		newTokenCommand(), newSessionsCommand(), newCallsCommand(), newFilesCommand(), newClusterCommand(),
+		newTokenCommand(), newSessionsCommand(), newCallsCommand(), newFilesCommand(), newRecordingsCommand(), newClusterCommand(),
 		newSendCommand(), newReceiveCommand(), newDoctorCommand(),
 		newVersionCommand(),
 	)

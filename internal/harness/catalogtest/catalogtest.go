@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/peer/storage/objectstore"
 	"github.com/galewright/galewright/internal/peer/storage/store"
 	"github.com/galewright/galewright/internal/server/catalog"
@@ -33,7 +34,20 @@ func DescribeFile(content string) *wire.FileInfo {
 
 // WriteFile makes all chunks of content durable.
 func WriteFile(t testing.TB, uploads *catalog.Uploads, id wire.TransferID, content string) store.File {
-	file, _, err := uploads.OpenFile(1, id, DescribeFile(content))
+	return writeDescribedFile(t, uploads, id, DescribeFile(content), content)
+}
+
+// StoreSegment publishes a segment of the recording as the transfer id, and releases its chunks.
+func StoreSegment(t testing.TB, bucket objectstore.Bucket, call catalog.CallKey, id wire.TransferID, segment []byte) {
+	uploads, info := NewUploads(bucket, call, 1), DescribeFile(string(segment))
+	info.MimeType = recording.MIMEType
+	_, err := writeDescribedFile(t, uploads, id, info, string(segment)).Publish(1)
+	require.NoError(t, err)
+	require.NoError(t, uploads.RemoveFile(id))
+}
+
+func writeDescribedFile(t testing.TB, uploads *catalog.Uploads, id wire.TransferID, info *wire.FileInfo, content string) store.File {
+	file, _, err := uploads.OpenFile(1, id, info)
 	require.NoError(t, err)
 	for index, chunk := range slices.Collect(slices.Chunk([]byte(content), wire.ChunkSize)) {
 		require.NoError(t, file.WriteChunk(1, uint32(index), chunk, sha256.Sum256(chunk)))

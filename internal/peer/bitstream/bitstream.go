@@ -89,15 +89,15 @@ func hasBidirectionalSlice(accessUnit []byte) bool {
 // is not used, because it refuses a picture with more than 50 slices.
 func findUnit(accessUnit []byte, unitType h264.NALUType) []byte {
 	for unit := range bytes.SplitSeq(accessUnit, []byte(annexBStartCode)) {
-		if len(unit) > 0 && getUnitType(unit) == unitType {
+		if len(unit) > 0 && GetUnitType(unit) == unitType {
 			return unit
 		}
 	}
 	return nil
 }
 
-// splitUnits returns the NAL units of an access unit in Annex B format. None is empty.
-func splitUnits(accessUnit []byte) (units [][]byte) {
+// SplitUnits returns the NAL units of an access unit in Annex B format. None is empty.
+func SplitUnits(accessUnit []byte) (units [][]byte) {
 	for unit := range bytes.SplitSeq(accessUnit, []byte(annexBStartCode)) {
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
 			units = append(units, unit)
@@ -106,12 +106,13 @@ func splitUnits(accessUnit []byte) (units [][]byte) {
 	return units
 }
 
-func getUnitType(unit []byte) h264.NALUType { return h264.NALUType(unit[0] & unitTypeMask) }
+// GetUnitType takes an element of SplitUnits.
+func GetUnitType(unit []byte) h264.NALUType { return h264.NALUType(unit[0] & unitTypeMask) }
 
 func isSlice(unit []byte) bool {
-	return getUnitType(unit) >= h264.NALUTypeNonIDR && getUnitType(unit) <= h264.NALUTypeIDR
+	return GetUnitType(unit) >= h264.NALUTypeNonIDR && GetUnitType(unit) <= h264.NALUTypeIDR
 }
 
 func isParameterSet(unit []byte) bool {
-	return getUnitType(unit) == h264.NALUTypeSPS || getUnitType(unit) == h264.NALUTypePPS
+	return GetUnitType(unit) == h264.NALUTypeSPS || GetUnitType(unit) == h264.NALUTypePPS
 }

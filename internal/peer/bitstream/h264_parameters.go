@@ -43,7 +43,7 @@ func (p *parameterSets) addUnits(units [][]byte) {
 		p.sequences, p.pictures = map[int]*sequenceSet{}, map[int]*pictureSet{}
 	}
 	for _, unit := range units {
-		switch unitType := getUnitType(unit); {
+		switch unitType := GetUnitType(unit); {
 		case len(unit) > maxParameterSetSize:
 		case unitType == h264.NALUTypeSPS:
 			reader := bitReader{data: h264.EmulationPreventionRemove(unit)}

@@ -44,7 +44,7 @@ func (p *parameterSets) summarizeSlice(unit []byte) (summary frameSummary, isKno
 		max(sequence.Log2MaxFrameNumMinus4, sequence.Log2MaxPicOrderCntLsbMinus4) > maxCounterSizeMinus4 {
 		return summary, false
 	}
-	isIDR, isPredicted := getUnitType(unit) == h264.NALUTypeIDR, sliceType == sliceTypeP
+	isIDR, isPredicted := GetUnitType(unit) == h264.NALUTypeIDR, sliceType == sliceTypeP
 	parser.skipPictureIdentity(isIDR)
 	isWeighted := isPredicted && parser.readReferences()
 	if unit[0]&referenceMask != 0 {

@@ -30,7 +30,7 @@ func (s *Stream) CompleteFrame(frame wire.Frame) (completed wire.Frame, hasPictu
 	if frame.Codec != wire.CodecH264 || !isAnnexB(frame.Payload) {
 		return frame, true
 	}
-	units := splitUnits(frame.Payload)
+	units := SplitUnits(frame.Payload)
 	s.sets.addUnits(units)
 	if !slices.ContainsFunc(units, isSlice) {
 		s.hasUnsentSets = s.hasUnsentSets || slices.ContainsFunc(units, isParameterSet)
@@ -63,7 +63,7 @@ func insertUnits(accessUnit []byte, units, sets [][]byte) []byte {
 		return accessUnit
 	}
 	units, index := slices.DeleteFunc(units, isParameterSet), 0
-	if getUnitType(units[0]) == h264.NALUTypeAccessUnitDelimiter {
+	if GetUnitType(units[0]) == h264.NALUTypeAccessUnitDelimiter {
 		index++
 	}
 	return bytes.Join(slices.Concat([][]byte{nil}, units[:index], sets, units[index:]), []byte("\x00"+annexBStartCode))
@@ -95,7 +95,7 @@ func isFiller(payload []byte) bool {
 
 // summarizeH264 merges the slices of an access unit. The quantizer is the coarsest of theirs.
 func (s *Stream) summarizeH264(accessUnit []byte) (merged frameSummary, isKnown bool) {
-	units := splitUnits(accessUnit)
+	units := SplitUnits(accessUnit)
 	s.sets.addUnits(units)
 	merged = frameSummary{isIntra: true, isEmpty: true}
 	for _, unit := range slices.DeleteFunc(units, func(unit []byte) bool { return !isSlice(unit) }) {

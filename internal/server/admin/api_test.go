@@ -31,6 +31,7 @@ func TestEveryOperationMatchesTheOpenAPIFile(t *testing.T) {
 	checkNodeDrain(t, f, client)
 	checkShardBackup(t, client)
 	checkFiles(t, client, bucket)
+	checkStoredRecording(t, client, bucket)
 	checkCalls(t, f, client)
 	checkMembership(t, client)
 	require.Empty(t, client.untestedOperations)

@@ -107,6 +107,8 @@ func TestSchemasHaveExactlyTheFieldsOfTheGoTypes(t *testing.T) {
 		api.Freeze{}, api.FreezeRoute{}, api.FreezeSummary{}, api.FreezeMinute{}, api.FreezeGroup{}, api.ShardBackup{},
 		api.FreezeFigures{}, api.FrozenCall{}, api.CallRecord{}, api.CallPage{}, api.Participant{}, api.NewParticipant{}, api.Invitations{}, api.SFU{},
 		api.StoredFile{}, catalog.Sender{}, api.FilePage{}, api.FileDeletion{},
+		api.RecordingManifest{}, catalog.RecordedParticipant{}, catalog.ChatMessage{}, catalog.RecordedTrack{}, catalog.RecordingMedia{},
+		catalog.RecordingInterval{},
 	} {
 		goType, fields := reflect.TypeOf(value), map[string]bool{}
 		for _, field := range reflect.VisibleFields(goType) {

@@ -16,10 +16,14 @@ const blockSize = 1 << 20
 // failure wraps store.ErrUnreadable.
 func (c *Catalog) OpenFile(ctx context.Context, file FileKey) (*Entry, *io.SectionReader, error) {
 	entry, err := c.ReadEntry(ctx, file)
-	if err == nil {
-		_, err = c.bucket.GetObjectSize(ctx, entry.Key)
-	}
 	if err != nil {
+		return nil, nil, wrapReadError(err)
+	}
+	return c.openContent(ctx, entry)
+}
+
+func (c *Catalog) openContent(ctx context.Context, entry *Entry) (*Entry, *io.SectionReader, error) {
+	if _, err := c.bucket.GetObjectSize(ctx, entry.Key); err != nil {
 		return nil, nil, wrapReadError(err)
 	}
 	return entry, io.NewSectionReader(&blockReader{ctx: ctx, bucket: c.bucket, entry: entry}, 0, int64(entry.Size)), nil

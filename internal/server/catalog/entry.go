@@ -163,12 +163,11 @@ func (c *Catalog) readEntryAt(ctx context.Context, key string) (*Entry, error) {
 
 // ReadEntries omits the files that have been deleted since their listing.
 func (c *Catalog) ReadEntries(ctx context.Context, files []FileKey) ([]*Entry, error) {
-	entries := make([]*Entry, len(files))
-	err := runForEach(ctx, files, func(ctx context.Context, index int) (err error) {
-		entries[index], err = c.ReadEntry(ctx, files[index])
-		return err
-	})
-	return slices.DeleteFunc(entries, func(entry *Entry) bool { return entry == nil }), err
+	keys := make([]string, len(files))
+	for index, file := range files {
+		keys[index] = file.formatKey(entrySuffix)
+	}
+	return c.readEntriesAt(ctx, keys)
 }
 
 // DeleteFiles deletes the content and the entry of each of files. Its tombstone hides what a replaced SFU writes later.
@@ -203,7 +202,7 @@ func (c *Catalog) DeleteWithheldFiles(ctx context.Context, call CallKey) (int, e
 }
 
 // runForEach calls request concurrently with each index of files, and ignores [fs.ErrNotExist].
-func runForEach(ctx context.Context, files []FileKey, request func(ctx context.Context, index int) error) error {
+func runForEach[Key any](ctx context.Context, files []Key, request func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentEntryRequests)
 	for index := range files {

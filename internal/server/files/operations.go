@@ -33,16 +33,14 @@ type selection struct {
 type operation func(ctx context.Context, writer http.ResponseWriter, request *http.Request, selected selection) error
 
 // selectFiles returns all files of call, or the one that the path names.
-func (s *Service) selectFiles(ctx context.Context, request *http.Request, call catalog.CallKey) (selected selection, err error) {
+func selectFiles(ctx context.Context, request *http.Request, stored *catalog.Catalog, call catalog.CallKey) (selected selection, err error) {
 	var id catalog.FileID
 	idText := request.PathValue("file")
 	if err := id.UnmarshalText([]byte(idText)); idText != "" && err != nil {
 		return selected, api.NewError(api.CodeInvalidArgument, "%v", err)
 	}
 	selected.call = call
-	if selected.catalog, err = s.getCatalog(); err != nil {
-		return selected, err
-	}
+	selected.catalog = stored
 	if selected.files, err = selected.catalog.ListFiles(ctx, call); err != nil || idText == "" {
 		return selected, err
 	}
@@ -87,8 +85,13 @@ func downloadFile(_ context.Context, writer http.ResponseWriter, request *http.R
 	} else if err != nil {
 		return err
 	}
+	serveContent(writer, request, entry, "application/octet-stream", content)
+	return nil
+}
+
+func serveContent(writer http.ResponseWriter, request *http.Request, entry *catalog.Entry, mimeType string, content io.ReadSeeker) {
 	header := writer.Header()
-	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Type", mimeType)
 	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": entry.Name}))
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
@@ -98,7 +101,6 @@ func downloadFile(_ context.Context, writer http.ResponseWriter, request *http.R
 		request.Header.Del("Range")
 	}
 	http.ServeContent(writer, request, "", time.Time{}, deadlineExtender{content, http.NewResponseController(writer)})
-	return nil
 }
 
 // deadlineExtender gives the write that follows each read writeTimeout.

@@ -55,7 +55,23 @@ func (s *Service) NewParticipantHandler() http.Handler {
 	})
 }
 
-func (s *Service) newHandler(findCall func(context.Context, *http.Request) (catalog.CallKey, error), operation operation) http.Handler {
+// callFinder returns the call that a request may use.
+type callFinder func(context.Context, *http.Request) (catalog.CallKey, error)
+
+// callOperation is an operation on more than the files of a call.
+type callOperation func(ctx context.Context, writer http.ResponseWriter, request *http.Request, stored *catalog.Catalog, call catalog.CallKey) error
+
+func (s *Service) newHandler(findCall callFinder, operation operation) http.Handler {
+	return s.newCallHandler(findCall, func(ctx context.Context, writer http.ResponseWriter, request *http.Request, stored *catalog.Catalog, call catalog.CallKey) error {
+		selected, err := selectFiles(ctx, request, stored, call)
+		if err != nil {
+			return err
+		}
+		return operation(ctx, writer, request, selected)
+	})
+}
+
+func (s *Service) newCallHandler(findCall callFinder, operation callOperation) http.Handler {
 	serveRequest := func(writer http.ResponseWriter, request *http.Request) error {
 		ctx, cancel := context.WithTimeout(request.Context(), api.RequestTimeout)
 		defer cancel()
@@ -67,11 +83,11 @@ func (s *Service) newHandler(findCall func(context.Context, *http.Request) (cata
 			return api.NewError(api.CodeOverloaded, "the node is at its limit of %d requests for files, or %d for one call", maxRequestCount, maxRequestCountPerCall)
 		}
 		defer s.requests.release(call.ID)
-		selected, err := s.selectFiles(ctx, request, call)
+		stored, err := s.getCatalog()
 		if err != nil {
 			return err
 		}
-		return operation(ctx, writer, request, selected)
+		return operation(ctx, writer, request, stored, call)
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		err := serveRequest(writer, request)

@@ -1,4 +1,4 @@
-// Package files runs in each signaling node. It serves the stored files of calls over HTTP, and deletes those that have expired.
+// Package files runs in each signaling node. It serves the stored files and the recordings of calls over HTTP, and deletes those that have expired.
 package files
 
 import (
@@ -46,13 +46,14 @@ type Service struct {
 	cluster Cluster
 	logger  *slog.Logger
 	// storageID is nil until the bucket has answered.
-	storageID atomic.Pointer[string]
-	requests  requestLimiter
+	storageID  atomic.Pointer[string]
+	requests   requestLimiter
+	assemblies *assemblies
 }
 
 // New returns a service whose caller runs [Service.Run].
 func New(storage Storage, cluster Cluster, logger *slog.Logger) *Service {
-	s := &Service{storage: storage, cluster: cluster, logger: logger}
+	s := &Service{storage: storage, cluster: cluster, logger: logger, assemblies: newAssemblies()}
 	if storage.Bucket == nil {
 		s.storageID.Store(new(catalog.NoStorageID))
 	}
@@ -85,6 +86,7 @@ func (s *Service) getCatalog() (*catalog.Catalog, error) {
 
 // Run reads the bucket's identity, and then sweeps it until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	defer s.assemblies.close()
 	for hasWarned := false; s.GetStorageID() == ""; hasWarned = true {
 		id, err := catalog.New(s.storage.Bucket).LoadIdentity(ctx)
 		if err == nil {

@@ -104,7 +104,9 @@ func (c *call) handleLegStop(l *leg, status engine.Status, hasEnded bool) {
 	if hasEnded || status.Reason == wire.Reason_REPLACED || status.Reason == wire.Reason_CLOSED {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.removeLegLocked(l)
+		if c.removeLegLocked(l); hasEnded {
+			c.recording.handleSessionEndLocked(l.participant.SessionId)
+		}
 		return
 	}
 	c.logger.Warn("a leg has stopped and starts again", "participant", l.participant.Id, "reason", status.Reason, "detail", status.Detail)

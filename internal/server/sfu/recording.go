@@ -11,7 +11,6 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/peer/recording"
-	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/sfu/forwarding"
 	"github.com/galewright/galewright/internal/server/sfu/recorder"
 	"github.com/galewright/galewright/internal/wire"
@@ -34,6 +33,8 @@ type callRecording struct {
 	// describedVersion is that of the newest call record in a segment, and describedTracks holds the tracks that have an event.
 	describedVersion uint64
 	describedTracks  map[wire.TrackID]bool
+	// leftAtMs holds the end of the sessions that the registry has ended. No assignment follows that of the last one.
+	leftAtMs map[string]int64
 	// isWriting is true while a write runs. The next may start at retryAt, which is 0 unless the last has failed.
 	isWriting bool
 	retryAt   time.Duration
@@ -59,20 +60,33 @@ func (r *callRecording) handleRecordLocked() {
 	c := r.call
 	if r.recorder == nil && len(c.record.RecordingPeriods) > 0 && c.server.storage.catalog != nil {
 		r.recorder, r.writerID, r.describedTracks = &recorder.Recorder{}, rand.Text(), map[wire.TrackID]bool{}
+		r.leftAtMs = map[string]int64{}
 	}
 	if r.recorder != nil && !c.record.IsRecording() {
 		r.recorder.InterruptStreams()
 	}
 }
 
-func describeCall(record *registry.Call) *recording.CallEvent {
+func (r *callRecording) handleSessionEndLocked(sessionID string) {
+	if r.recorder != nil {
+		r.leftAtMs[sessionID], r.describedVersion = getUnixTime().Milliseconds(), 0
+	}
+}
+
+func (r *callRecording) needsDescriptionLocked() bool {
+	return r.describedVersion != r.call.record.Version && !r.call.isStandby
+}
+
+func (r *callRecording) describeCallLocked() *recording.CallEvent {
+	record := r.call.record
 	event := &recording.CallEvent{Version: record.Version}
 	for _, period := range record.RecordingPeriods {
 		event.Periods = append(event.Periods, recording.Period{StartedAtMs: period.StartedAtMs, StoppedAtMs: period.StoppedAtMs})
 	}
 	for _, p := range record.Participants {
 		event.Participants = append(event.Participants, recording.Participant{
-			ID: p.Id, Name: p.Name, Role: strings.ToLower(p.Role.String()), JoinedAtMs: p.JoinedAtMs, LeftAtMs: p.LeftAtMs,
+			ID: p.Id, Name: p.Name, Role: strings.ToLower(p.Role.String()), JoinedAtMs: p.JoinedAtMs,
+			LeftAtMs: cmp.Or(p.LeftAtMs, r.leftAtMs[p.SessionId]),
 		})
 	}
 	return event
@@ -160,7 +174,7 @@ func (r *callRecording) advanceLocked() {
 		return
 	}
 	c, unixNow, now := r.call, getUnixTime(), r.call.server.driver.Now()
-	if r.describedVersion != c.record.Version && !c.isStandby && r.recorder.AddEvent(unixNow, "", recording.Event{Call: describeCall(c.record)}) {
+	if r.needsDescriptionLocked() && r.recorder.AddEvent(unixNow, "", recording.Event{Call: r.describeCallLocked()}) {
 		r.describedVersion = c.record.Version
 	}
 	r.recorder.SetSpans(unixNow, r.listSpansLocked())
@@ -204,7 +218,7 @@ func (r *callRecording) storeSegment(segment *recorder.Segment) {
 }
 
 func (r *callRecording) isStoredLocked() bool {
-	return r.recorder == nil || r.recorder.GetBacklog() == 0
+	return r.recorder == nil || r.recorder.GetBacklog() == 0 && !r.needsDescriptionLocked()
 }
 
 // sendStatusLocked sends a change of the flag at once, and the durable intervals in each recorder.SegmentDuration.

@@ -78,12 +78,27 @@ func (c *Client) DeleteAllFiles(ctx context.Context, callID string) (FileDeletio
 	return RequestCall[FileDeletion](ctx, c, http.MethodDelete, callID, "/files", nil)
 }
 
+// download is the escaped path of some content, and what it must be.
+type download struct {
+	path   string
+	size   uint64
+	sha256 string
+}
+
+func describeDownload(file *StoredFile) download {
+	return download{fmt.Sprint("/v1/calls/", file.CallID, "/files/", file.ID), file.Size, file.SHA256}
+}
+
 // DownloadFile writes the content of file to output, and fails unless it has the file's digest.
 // After a failure it continues from the same offset at the next node.
 func (c *Client) DownloadFile(ctx context.Context, file *StoredFile, output io.Writer) error {
+	return c.downloadContent(ctx, describeDownload(file), output)
+}
+
+func (c *Client) downloadContent(ctx context.Context, file download, output io.Writer) error {
 	hash := sha256.New()
 	sink := &downloadSink{output: io.MultiWriter(output, hash)}
-	for index, failedCount := int(c.preferredIndex.Load()), 0; sink.offset < file.Size; index++ {
+	for index, failedCount := int(c.preferredIndex.Load()), 0; sink.offset < file.size; index++ {
 		previousOffset := sink.offset
 		err := c.downloadRemainder(ctx, c.URLs[index%len(c.URLs)], file, sink)
 		if sink.err != nil {
@@ -93,24 +108,24 @@ func (c *Client) DownloadFile(ctx context.Context, file *StoredFile, output io.W
 			continue
 		}
 		if failedCount++; failedCount == maxFailedDownloadCount*len(c.URLs) || ctx.Err() != nil || isFinalError(err) {
-			return fmt.Errorf("download %s at offset %d: %w", file.ID, sink.offset, err)
+			return fmt.Errorf("download %s at offset %d: %w", file.path, sink.offset, err)
 		}
 		time.Sleep(downloadRetryDelay)
 	}
-	if digest := hex.EncodeToString(hash.Sum(nil)); digest != file.SHA256 {
-		return fmt.Errorf("the download of %s has the SHA-256 %s, expected %s", file.ID, digest, file.SHA256)
+	if digest := hex.EncodeToString(hash.Sum(nil)); digest != file.sha256 {
+		return fmt.Errorf("the download of %s has the SHA-256 %s, expected %s", file.path, digest, file.sha256)
 	}
 	return nil
 }
 
 // downloadRemainder returns io.EOF after the last byte.
-func (c *Client) downloadRemainder(ctx context.Context, root string, file *StoredFile, sink *downloadSink) error {
+func (c *Client) downloadRemainder(ctx context.Context, root string, file download, sink *downloadSink) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sink.idleTimer = time.AfterFunc(c.HTTPClient.Timeout, cancel)
 	sink.idleTimeout = c.HTTPClient.Timeout
 	defer sink.idleTimer.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint(root, "/v1/calls/", file.CallID, "/files/", file.ID), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, root+file.path, nil)
 	if err != nil {
 		return err
 	}

@@ -49,16 +49,16 @@ func (c *Client) saveFile(ctx context.Context, file *StoredFile, root *os.Root) 
 	preferred := filepath.Join(file.Directory, file.Name)
 	for _, name := range []string{preferred, filepath.Join(file.ID.String(), preferred)} {
 		if _, err := root.Lstat(name); errors.Is(err, fs.ErrNotExist) {
-			return name, c.downloadAtomically(ctx, file, root, name)
-		} else if hasContent(root, name, file) {
+			return name, c.downloadAtomically(ctx, describeDownload(file), root, name)
+		} else if hasContent(root, name, describeDownload(file)) {
 			return name, nil
 		}
 	}
 	return "", fmt.Errorf("%q and %q in %s both have other content", preferred, filepath.Join(file.ID.String(), preferred), root.Name())
 }
 
-func hasContent(root *os.Root, name string, file *StoredFile) bool {
-	if info, err := root.Stat(name); err != nil || !info.Mode().IsRegular() || uint64(info.Size()) != file.Size {
+func hasContent(root *os.Root, name string, file download) bool {
+	if info, err := root.Stat(name); err != nil || !info.Mode().IsRegular() || uint64(info.Size()) != file.size {
 		return false
 	}
 	existing, err := root.Open(name)
@@ -68,17 +68,17 @@ func hasContent(root *os.Root, name string, file *StoredFile) bool {
 	defer existing.Close()
 	hash := sha256.New()
 	_, err = io.Copy(hash, existing)
-	return err == nil && hex.EncodeToString(hash.Sum(nil)) == file.SHA256
+	return err == nil && hex.EncodeToString(hash.Sum(nil)) == file.sha256
 }
 
-func (c *Client) downloadAtomically(ctx context.Context, file *StoredFile, root *os.Root, name string) error {
+func (c *Client) downloadAtomically(ctx context.Context, file download, root *os.Root, name string) error {
 	partialName := ".galewright-" + rand.Text()
 	partial, err := root.Create(partialName)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = root.Remove(partialName) }() // It is absent after a success.
-	if err := errors.Join(c.DownloadFile(ctx, file, partial), partial.Sync(), partial.Close()); err != nil {
+	if err := errors.Join(c.downloadContent(ctx, file, partial), partial.Sync(), partial.Close()); err != nil {
 		return err
 	}
 	if err := root.MkdirAll(filepath.Dir(name), 0o777); err != nil {

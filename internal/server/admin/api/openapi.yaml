@@ -250,6 +250,39 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/FileDeletion"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}/recording:
+    parameters: [{$ref: "#/components/parameters/CallID"}]
+    get:
+      operationId: readRecording
+      summary: Assemble the stored segments of the call's recording, unless that has been done, and read the manifest
+      parameters:
+        - {name: created_at_ms, in: query, description: Selects an earlier call with this ID by its creation time, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The manifest
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecordingManifest"}}}
+        "202": {description: The assembly has not finished within 15 s. Repeat the request at once}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRecording
+      summary: Delete the recording of every call that has had this ID. A recorded call that has not ended, or still has an upload, gives 409
+      responses:
+        "200": {$ref: "#/components/responses/FileDeletion"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/calls/{id}/recording/{revision}/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/CallID"}
+      - {name: revision, in: path, required: true, schema: {type: string}}
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: downloadRecordingMedia
+      summary: Read a file of a manifest, or one range of it
+      parameters:
+        - {name: Range, in: header, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/MediaContent"}
+        "206": {$ref: "#/components/responses/MediaContent"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/calls/{id}/recording/start:
     parameters: [{$ref: "#/components/parameters/CallID"}]
     post:
@@ -392,6 +425,9 @@ components:
     FileContent:
       description: The content. The ETag is the file's SHA-256
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
+    MediaContent:
+      description: WebM or MP4. The ETag is the file's SHA-256
+      content: {video/webm: {}, video/mp4: {}, audio/webm: {}}
     FileDeletion:
       description: The files have been deleted
       content: {application/json: {schema: {$ref: "#/components/schemas/FileDeletion"}}}
@@ -858,6 +894,68 @@ components:
         sfu: {type: string, description: "The ID of the SFU, once a participant has joined"}
         standby_sfu: {type: string, description: "The ID of the SFU that takes over if that one fails"}
         participants: {type: array, items: {$ref: "#/components/schemas/Participant"}, description: One who has left is listed until their session is deleted}
+    RecordingManifest:
+      type: object
+      required: [call_id, revision, participants, tracks, chat, files]
+      properties:
+        call_id: {$ref: "#/components/schemas/CallID"}
+        revision: {type: string, description: Changes when a segment is added}
+        started_at: {type: string, format: date-time}
+        ended_at: {type: string, format: date-time}
+        participants: {type: array, items: {$ref: "#/components/schemas/RecordedParticipant"}}
+        tracks: {type: array, items: {$ref: "#/components/schemas/RecordedTrack"}}
+        chat: {type: array, items: {$ref: "#/components/schemas/ChatMessage"}}
+        chat_truncated: {type: boolean, description: Whether the chat has exceeded 16 MiB}
+        files: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+    TimeRange:
+      type: object
+      required: [start, end]
+      properties:
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+    RecordedParticipant:
+      type: object
+      required: [id, name, role, joined_at, muted]
+      properties:
+        id: {$ref: "#/components/schemas/ParticipantID"}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        joined_at: {type: string, format: date-time}
+        left_at: {type: string, format: date-time}
+        muted: {type: array, items: {$ref: "#/components/schemas/TimeRange"}}
+    ChatMessage:
+      type: object
+      required: [at, sender, text]
+      properties:
+        at: {type: string, format: date-time}
+        sender: {$ref: "#/components/schemas/ParticipantID"}
+        text: {type: string}
+    RecordedTrack:
+      type: object
+      required: [id, label, publisher, media, intervals]
+      properties:
+        id: {type: integer, format: int64, description: 0 is the technician's first camera}
+        label: {type: string}
+        publisher: {type: string, description: "The participant of its first frame, or empty without one"}
+        media: {type: array, items: {$ref: "#/components/schemas/RecordingMedia"}}
+        intervals: {type: array, items: {$ref: "#/components/schemas/RecordingInterval"}}
+    RecordingMedia:
+      type: object
+      required: [name, path, mime_type, size, sha256, started_at, ended_at, frame_count, speakers]
+      properties:
+        name: {type: string}
+        path: {type: string, description: That of the download}
+        mime_type: {type: string, enum: [video/webm, video/mp4, audio/webm]}
+        size: {type: integer, format: int64}
+        sha256: {type: string}
+        started_at: {type: string, format: date-time, description: The capture time at the file's position 0}
+        ended_at: {type: string, format: date-time}
+        frame_count: {type: integer}
+        speakers: {type: array, items: {type: string}, description: "The participant of each audio track. With several, a track with the conversation precedes theirs"}
+    RecordingInterval:
+      allOf:
+        - {$ref: "#/components/schemas/TimeRange"}
+        - {type: object, required: [state], properties: {state: {type: string, enum: [live, filled, paused, stopped, lost]}}}
     CallPage:
       type: object
       required: [calls]

@@ -20,7 +20,10 @@ import (
 // callPageSize keeps each shard's part of a page below a megabyte.
 const callPageSize = 100
 
-const removalRoute = "DELETE /v1/calls/{id}/participants/{participant}"
+const (
+	removalRoute = "DELETE /v1/calls/{id}/participants/{participant}"
+	mediaRoute   = "GET /v1/calls/{id}/recording/{revision}/{name}"
+)
 
 func (h *Handler) createCall(request *http.Request) (any, error) {
 	body, err := decodeBody[api.CreateCallRequest](request)
@@ -210,6 +213,10 @@ func convertCall(detail *signaling.CallDetail) api.CallRecord {
 
 func (h *Handler) delegateToFiles(request *http.Request) (any, error) {
 	return h.config.Node.GetFiles().SelectOperatorHandler(request), nil
+}
+
+func (h *Handler) delegateToRecordings(request *http.Request) (any, error) {
+	return h.config.Node.GetFiles().SelectRecordingHandler(request), nil
 }
 
 func (h *Handler) listSFUs() []api.SFU {

@@ -49,6 +49,9 @@ var tenantScopes = map[string]tenantScope{
 
 	"POST /v1/calls/{id}/recording/start": scopePathID,
 	"POST /v1/calls/{id}/recording/stop":  scopePathID,
+	"GET /v1/calls/{id}/recording":        scopePathID,
+	"DELETE /v1/calls/{id}/recording":     scopePathID,
+	mediaRoute:                            scopePathID,
 }
 
 type keyTenantKey struct{}

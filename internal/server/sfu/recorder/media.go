@@ -13,6 +13,8 @@ const (
 	keyframeRequestInterval = 3 * time.Second
 	// settlingTime is the age from which a frame that has not arrived is not expected any more.
 	settlingTime = 5 * time.Second
+	// maxCaptureAge exceeds wire.MaxAudioDelay. A capture time that is further from the present is false.
+	maxCaptureAge = time.Minute
 	// maxUnreportedCount keeps a status within one message. A device uploads an interval that it is not told of.
 	maxUnreportedCount = 128
 )
@@ -78,6 +80,11 @@ func (r *Recorder) findStream(sender Sender, key streamKey) (*device, *stream) {
 	return d, d.streams[key]
 }
 
+// addMedia returns false if record has a false time, or the backlog has reached maxBacklog.
+func (r *Recorder) addMedia(now time.Duration, d *device, record recording.Record, maxBacklog int) bool {
+	return (d.source.ClockOrigin+record.Time-now).Abs() <= maxCaptureAge && r.addRecord(now, d.source, record, maxBacklog)
+}
+
 // extendInterval follows the addition of a record with the capture time s.end.
 func (r *Recorder) extendInterval(d *device, key streamKey, s *stream) {
 	extended := recording.StoredInterval{IsSpeech: key.isSpeech, Track: key.track, StartUs: s.start.Microseconds(), EndUs: s.end.Microseconds()}
@@ -100,7 +107,7 @@ func (r *Recorder) AddFrame(now time.Duration, sender Sender, frame wire.Frame, 
 	if !s.hasReferences || frame.CapturedAt-s.end > max(recording.MaxFrameGap, 3*frameInterval) {
 		record.Flags, s.isContinuous = record.Flags|recording.FlagFollowsGap, false
 	}
-	s.hasReferences = (s.hasReferences || frame.Keyframe) && r.addRecord(now, d.source, record, maxVideoBacklog)
+	s.hasReferences = (s.hasReferences || frame.Keyframe) && r.addMedia(now, d, record, maxVideoBacklog)
 	if s.end = frame.CapturedAt; frame.Keyframe && !s.isContinuous {
 		s.start = s.end
 	}
@@ -123,7 +130,7 @@ func (r *Recorder) AddSpeech(now time.Duration, sender Sender, packet wire.Audio
 		s.start = packet.CapturedAt
 	}
 	s.end = packet.CapturedAt
-	if s.isContinuous = r.addRecord(now, d.source, recording.Record{Kind: recording.KindSpeech, Time: s.end, Payload: packet.Payload}, maxTotalBacklog); s.isContinuous {
+	if s.isContinuous = r.addMedia(now, d, recording.Record{Kind: recording.KindSpeech, Time: s.end, Payload: packet.Payload}, maxTotalBacklog); s.isContinuous {
 		r.extendInterval(d, key, s)
 	}
 }
