@@ -111,6 +111,29 @@ func TestKeyOfATenantReachesNothingOfAnotherOnAnyRoute(t *testing.T) {
 	require.Len(t, sendWithKey[api.CallPage](f, apiKey, "GET /v1/calls", "", 200).Calls, 2)
 }
 
+func TestDirectLegBelongsToTheTenantOfItsCall(t *testing.T) {
+	t.Parallel()
+	f := startTenantFixture(t, 0, admin.Config{})
+	f.startSFU("sfu-1")
+	creation := `{"id": "survey", "topology": "auto", "participants": [` + fieldParticipant + `,` + expertParticipant + `]}`
+	invitations := sendWithKey[api.Invitations](f, acmeKey, "POST /v1/calls", creation, 200)
+	for _, participant := range invitations.Call.Participants {
+		hello := f.NewHello(participant.SessionID, token.Role(participant.Role))
+		hello.Token, hello.Instance.SwitchesLegs = invitations.Tokens[participant.ID].Token, true
+		f.Connect(1, hello).WaitForGrant(func(grant *wire.Grant) bool { return grant != nil })
+	}
+	var legID string
+	testsupport.WaitUntil(t, "the call has a direct leg", func() bool {
+		legID = sendWithKey[api.CallRecord](f, acmeKey, "GET /v1/calls/survey", "", 200).Participants[0].DirectSessionID
+		return legID != ""
+	})
+	require.Equal(t, "acme", sendWithKey[api.Session](f, acmeKey, "GET /v1/sessions/"+legID, "", 200).Tenant)
+	require.Contains(t, f.listSessionIDs(acmeKey, ""), legID)
+	sendWithKey[api.Error](f, globexKey, "GET /v1/sessions/"+legID, "", 404)
+	sendWithKey[api.Error](f, globexKey, "DELETE /v1/sessions/"+legID, "", 404)
+	require.Empty(t, f.listSessionIDs(globexKey, ""))
+}
+
 func TestCallLimitRefusesOnlyNewCalls(t *testing.T) {
 	t.Parallel()
 	f := startTenantFixture(t, 2, admin.Config{})
