@@ -10,6 +10,9 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// uploadSilenceTimeout is the silence of the primary SFU after which an upload has stalled. It is that of a file's acknowledgement.
+const uploadSilenceTimeout = 1800 * time.Millisecond
+
 // reportedState is what the application has been told.
 type reportedState struct {
 	status   engine.Status
@@ -54,7 +57,7 @@ func (d *Device) reportStatus(status engine.Status) {
 }
 
 func (d *Device) deriveStatus() (status engine.Status, expiresAt time.Duration) {
-	current, files, previous := d.current, d.primary.status, d.reported.status
+	current, files, previous := d.current, d.deriveFileStatus(), d.reported.status
 	status, expiresAt = current.status, clock.Never
 	// An engine is paused or joining until its video moves. Meanwhile the frames of every leg count.
 	isStarting := status.Status == wire.Status_PAUSED || current.IsWorking && status.Reason == wire.Reason_JOINING
@@ -79,11 +82,6 @@ func (d *Device) deriveStatus() (status engine.Status, expiresAt time.Duration) 
 		expiresAt = degradedAt
 	}
 	isWorking := status.Status == wire.Status_HEALTHY || status.Status == wire.Status_PAUSED
-	isInOutage := files.Status == wire.Status_RECOVERING || files.Status == wire.Status_DEGRADED
-	if current != d.primary && isInOutage && d.primary.HasUploads && !d.primary.isAnswering(d.now) {
-		// The primary leg's own reason, such as a closed connection, says nothing about the picture on the current one.
-		files.Reason = wire.Reason_FILE_STALLED
-	}
 	switch files.Reason {
 	case wire.Reason_FILE_STALLED:
 		if isWorking {
@@ -93,9 +91,25 @@ func (d *Device) deriveStatus() (status engine.Status, expiresAt time.Duration) 
 		if isWorking {
 			status.Reason = files.Reason
 		}
+	case wire.Reason_REGISTRY_UNAVAILABLE:
+		if status.Reason == wire.Reason_FRESH_EVIDENCE && d.primary.HasUploads {
+			status.Reason = files.Reason
+		}
 	}
 	status.UsesSFU = current.kind != directLeg && (status.UsesSFU || previous.UsesSFU)
 	return status, expiresAt
+}
+
+// deriveFileStatus returns the primary leg's status. While that leg is idle, it tolerates a long silence, and then
+// has a reason such as a closed connection. Neither would tell the sender that an upload has stalled.
+func (d *Device) deriveFileStatus() engine.Status {
+	primary, status := d.primary, d.primary.status
+	if d.current != primary && primary.HasUploads && status.Status != wire.Status_CONNECTING && d.now-primary.ReceivedAt >= uploadSilenceTimeout {
+		if status.Reason = wire.Reason_FILE_STALLED; status.Status != wire.Status_DEGRADED {
+			status.Status = wire.Status_RECOVERING
+		}
+	}
+	return status
 }
 
 // getFreshUntil ignores a leg with another main picture, such as one whose tracks a rejoin has removed.

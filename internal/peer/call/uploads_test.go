@@ -81,3 +81,16 @@ func TestDirectCallIsNotHealthyWhileItsUploadReachesNoSFU(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Equal(t, wire.Status_HEALTHY, field.status.Status, "with a paused upload")
 }
+
+func TestUploadWithoutTheRegistryStallsAsSoonAsItsIdleLegIsSilent(t *testing.T) {
+	c := newCluster(t, 1, registry.Topology_TOPOLOGY_AUTO)
+	field, _ := c.startPair(office)
+	field.Output, c.isFrozen = blockedDisk{}, true
+	c.findSFU(c.getCall().Sfu).kill()
+	field.scheduleEvent(0, func(now time.Duration) {
+		require.NoError(t, field.device.SendFile(now, &wire.OutgoingFile{Id: 7, File: catalogtest.DescribeFile("abc")}))
+	})
+	c.RunFor(2 * time.Second)
+	require.Equal(t, wire.Status_RECOVERING, field.status.Status)
+	require.Equal(t, wire.Reason_FILE_STALLED, field.status.Reason)
+}
