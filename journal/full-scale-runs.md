@@ -78,3 +78,13 @@ The guess was that a burst of joins overfills the near relay before its egress r
 | Path count alone | 90 | 535 | 241 |
 
 With seed 1, both raised the p10 of relayed video from 483 to about 820 kbit/s, but neither met another goal. The busiest relay stayed at its limit in every run.
+
+## The runs of this release
+
+The questions, which one machine cannot answer because it holds only about 2,000 sessions:
+
+1. Does `region-blackout` meet its goals with 40,000 sessions in a valid run? All five earlier runs were invalid, and the last did not rule out a regression.
+2. Does `regional-flap` still meet 0.2 s at that size, and are the freezes outside the fault gone?
+3. Does `group-blackout` keep its viewers' pictures when each SFU has a machine of its own? At full size it needs about 1,900 cores, so it runs at a quarter.
+
+Each run has 12 signaling machines of 6 cores, 30 relays of 4, a coordinator, and 74 generators of 8 cores with 7 workers each; the group run has a quarter of the nodes. Seeds start at 601, and were never used before.
