@@ -82,6 +82,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Chunk store](chunk-store.md)
 - [A fenced store on a bucket](object-store.md)
 - [Files that belong to the call](stored-files.md)
+- [A recording from immutable segments, assembled on request](recording.md)
 - [A peer that cannot read its store](unknown-store.md)
 - [Application messages](application-messages.md)
 - [Go SDK: public types and file outcomes](go-sdk.md)

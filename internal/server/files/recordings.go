@@ -10,7 +10,6 @@ import (
 
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/catalog"
-	"github.com/galewright/galewright/internal/server/registry"
 )
 
 // SelectRecordingHandler takes an authenticated GET or DELETE request with the path values "id" and, optionally, "revision" and "name".
@@ -28,8 +27,7 @@ func (s *Service) SelectRecordingHandler(request *http.Request) http.Handler {
 // canGrow reports whether an SFU or a device may add to the recording of the newest call with id.
 func (s *Service) canGrow(ctx context.Context, id string) (bool, error) {
 	call, err := s.cluster.FindCall(ctx, id)
-	return len(call.GetRecordingPeriods()) > 0 &&
-		(!call.HasEnded() || slices.ContainsFunc(call.Participants, (*registry.CallParticipant).NeedsLeg)), err
+	return call.CanRecordingGrow(), err
 }
 
 func (s *Service) readManifest(ctx context.Context, writer http.ResponseWriter, request *http.Request, stored *catalog.Catalog, call catalog.CallKey) (err error) {

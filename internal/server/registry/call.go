@@ -253,7 +253,7 @@ func (m *mutation) recordDepartures() {
 	if call.markLegsOutdated(); m.session.IsSecondaryLeg {
 		return
 	}
-	hadEnded, reason := call.HasEnded(), cmp.Or(m.session.DepartureReason, m.session.EndReason)
+	hadEnded, couldGrow, reason := call.HasEnded(), call.CanRecordingGrow(), cmp.Or(m.session.DepartureReason, m.session.EndReason)
 	for _, participant := range call.Participants {
 		if participant.SessionId != m.session.Id {
 			continue
@@ -267,6 +267,9 @@ func (m *mutation) recordDepartures() {
 	}
 	if call.HasEnded() && !hadEnded {
 		m.recordEvent(&Event{Kind: EventKind_CALL_ENDED, Reason: reason})
+	}
+	if couldGrow && !call.CanRecordingGrow() {
+		m.recordEvent(&Event{Kind: EventKind_RECORDING_FINISHED})
 	}
 }
 

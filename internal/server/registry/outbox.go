@@ -85,6 +85,9 @@ func (m *mutation) recordEvent(event *Event) {
 }
 
 func (m *mutation) recordTransferEvent(kind EventKind, transfer *wire.Transfer) {
+	if m.session.isSegment(transfer) {
+		return
+	}
 	recorded := &wire.Transfer{
 		Id: transfer.Id, Sender: transfer.Sender, File: transfer.File, State: transfer.State, Failure: transfer.Failure,
 	}

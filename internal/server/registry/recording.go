@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -22,6 +23,16 @@ func (c *Call) GetRecordingSequence() uint32 {
 
 // IsRecording reports whether the recording has been started, and neither it nor the call has ended.
 func (c *Call) IsRecording() bool { return c.GetRecordingSequence()%2 == 1 && !c.HasEnded() }
+
+// CanRecordingGrow reports whether the call has a recording to which an SFU or a device may still add.
+func (c *Call) CanRecordingGrow() bool {
+	return len(c.GetRecordingPeriods()) > 0 && (!c.HasEnded() || c.NeedsSFU())
+}
+
+// isSegment reports whether transfer is a part of the recording, which has no events.
+func (s *Session) isSegment(transfer *wire.Transfer) bool {
+	return s.isUpload(transfer) && transfer.File.GetMimeType() == recording.MIMEType
+}
 
 // setRecording modifies c.
 func (c *Call) setRecording(isRecording bool, timeMs int64) error {

@@ -76,6 +76,7 @@ const (
 	EventKind_PARTICIPANT_LEFT   EventKind = 21
 	EventKind_CALL_ENDED         EventKind = 22
 	EventKind_FILE_STORED        EventKind = 130
+	EventKind_RECORDING_FINISHED EventKind = 160
 )
 
 // Enum value maps for EventKind.
@@ -95,6 +96,7 @@ var (
 		21:  "PARTICIPANT_LEFT",
 		22:  "CALL_ENDED",
 		130: "FILE_STORED",
+		160: "RECORDING_FINISHED",
 	}
 	EventKind_value = map[string]int32{
 		"NO_EVENT_KIND":      0,
@@ -111,6 +113,7 @@ var (
 		"PARTICIPANT_LEFT":   21,
 		"CALL_ENDED":         22,
 		"FILE_STORED":        130,
+		"RECORDING_FINISHED": 160,
 	}
 )
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -197,9 +196,6 @@ func (m *mutation) setKnownTransferState(transfer *wire.Transfer, state wire.Tra
 		delete(m.registry.transferIndexes, m.session) // A late confirmation is rare, so the index is built again.
 	} else if state.IsTerminal() {
 		index.markFinished(transfer)
-	}
-	if m.session.isUpload(transfer) && transfer.File.GetMimeType() == recording.MIMEType {
-		return
 	}
 	if state.IsTerminal() {
 		m.recordTransferEvent(EventKind_TRANSFER_FINISHED, transfer)

@@ -1044,7 +1044,7 @@ components:
           type: string
           enum: [session.degraded, session.recovered, session.restored, session.ended, freeze.recorded, freeze.revised, freeze.withdrawn,
             transfer.offered, transfer.completed, transfer.failed, transfer.cancelled, participant.joined, participant.left, call.ended,
-            file.stored]
+            file.stored, recording.finished]
         timestamp: {type: string, format: date-time}
         data: {$ref: "#/components/schemas/EventData"}
     EventData:

@@ -1,0 +1,50 @@
+package registry_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewright/galewright/internal/harness/registrytest"
+	"github.com/galewright/galewright/internal/peer/recording"
+	"github.com/galewright/galewright/internal/server/registry"
+	"github.com/galewright/galewright/internal/wire"
+)
+
+func (f fixture) setRecording(isRecording bool) (refusal string) {
+	return f.changeCall(&registry.CallChange{SetRecording: &isRecording}).Message
+}
+
+func TestRecordingMovesADirectPairToTheSFUAndHasALimitOfStarts(t *testing.T) {
+	f := fixture{registry.New(), t}
+	f.startAutoCall(0)
+	for range 64 {
+		for _, isRecording := range []bool{true, true, false, false} {
+			require.Empty(t, f.setRecording(isRecording))
+			require.Equal(t, !isRecording, f.GetSession("leg-ana").Legs.PrefersDirect)
+		}
+	}
+	require.EqualValues(t, 128, f.GetCall(callID).GetRecordingSequence())
+	require.Contains(t, f.setRecording(true), "64 times")
+}
+
+func TestTechnicianOfARecordedCallMayOfferSegmentsAfterItsEnd(t *testing.T) {
+	f := newCallFixture(t)
+	require.Empty(t, f.setRecording(true))
+	f.joinWithLegs(uploadLegID, field, 1, 0)
+	f.joinLeg("ana", expert, 2)
+	f.applyOnLeg(expert, registrytest.NewJoin())
+	f.changeCall(&registry.CallChange{End: true})
+	offer := registrytest.NewOffer(7)
+	offer.Offer.MimeType = recording.MIMEType
+	f.applyOnLeg(field, registrytest.NewChanges(offer))
+	f.completeUpload(7)
+	require.True(t, f.GetCall(callID).CanRecordingGrow() && !f.GetCall(callID).IsRecording())
+	require.Equal(t, []string{"PARTICIPANT_LEFT", "CALL_ENDED"}, f.listCallEventKinds())
+
+	f.applyOnLeg(field, registrytest.NewIntent(&wire.Intent{Generation: 1, Sequence: 1, Left: true}))
+	require.Equal(t, []string{"PARTICIPANT_LEFT", "CALL_ENDED", "RECORDING_FINISHED"}, f.listCallEventKinds())
+	for _, event := range f.CopyOutbox().Events {
+		require.Nil(t, event.Transfer, "a segment has no events")
+	}
+}

@@ -1,0 +1,50 @@
+# A recording from immutable segments, assembled on request
+
+A recording existed only in the expert's browser, where 32 of 87 s were missing after two outages. The SFU and the storage existed.
+The options below were compared by reasoning; only the chosen design was built and measured.
+
+## Who muxes, and when
+
+| Option | Problem |
+|---|---|
+| The SFU writes WebM as it receives | An upload that comes later cannot be inserted, and a dead SFU leaves half a file |
+| The SFU assembles at the call's end | It has no disk, may be dead, and the last upload may reach another SFU hours later. That needs a job queue in the registry |
+| **Any signaling node, on request** | The first request waits: 2.5 s for 10 minutes and 17 s for an hour, from SeaweedFS |
+
+The output is a pure function of immutable objects, and its key has a hash of their keys. Two nodes that assemble at once write the same bytes,
+and a late upload gives a new revision. No state is in the registry except the periods. For the same reason live segments need no fence: each assignment writes below its own random prefix.
+
+A bucket needs the size and the digest before the content, and a node's only disk holds the registry's log. So the assembly reads the segments again instead of
+writing a temporary file: once for the index, once for the digest, once for the upload, and for WebM once more for the position of the cues. Up to 32 segments are read ahead.
+The live heap peaked at 23 MB for 10 minutes and at 32 MB for an hour. The library's reflection (`ebml.Marshal`) was the largest part of the CPU time.
+
+## Splicing
+
+The first idea was "an upload wins wherever it exists". That loses video: an upload overshoots the gap by up to a second, and so hides the live keyframe
+after the gap, which may be the last one for minutes. "Live wins" fails at the other end, because the upload's keyframe precedes the gap.
+The rule that works is the greedy cover of intervals: sort all runs of decodable frames by their keyframe, and move to a run only if it ends later than the current one.
+
+Frames that follow a gap without a keyframe can be decoded only if nothing has been spliced in before them. The SFU stores them, for devices that
+upload nothing, but does not report them as durable, and asks for a keyframe. So a device always fills up to a live keyframe.
+
+The tests compare ffmpeg's hash of every decoded picture with that of its source, for VP8, H.264 and AV1, across a change of size.
+
+## One time for one capture
+
+Each SFU estimates when a device's clock read 0, and the estimates differ by milliseconds. With those differences, speech that is both live and uploaded would be in the file twice.
+The assembly gives all estimates within 2 s the first one's value. A wrong guess was that the instance ID identifies the clock: a device's standby leg has another ID on the same clock.
+
+## Speech
+
+Players play one audio track, and mixing needs an Opus decoder and encoder, for which no well-kept pure Go library was known. The first track therefore selects packets with the SFU's own rule for a
+listener with one slot, and each speaker also has a track. The cost is that overlapping speech is not in the first track. Gaps are filled with Opus's silent packet, so that a player that ignores timestamps stays in step.
+
+## Containers
+
+`mediacommon` was already a dependency and derives the MP4 headers of H.264 and AV1, but MP4 has no usual mapping of VP8, and WebM does not allow H.264. So there are two writers.
+`ebml-go`'s block writer needs a seekable output for cues, so its `Marshal` is called for each cluster.
+
+## The recording as a viewer
+
+An SFU pauses the technician while no expert is present, and a further track is sent only to subscribers. Instead of a case in each rule, the recording is one more `Member`.
+Its picture counts as fresh only when no expert is present. Otherwise it would make the technician `healthy` while the expert sees nothing.
