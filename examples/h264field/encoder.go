@@ -61,6 +61,16 @@ func (e *encoder) encodeThumbnail(plan client.FramePlan, pixels []byte) error {
 	return e.writePicture(plan, pixels)
 }
 
+// encodeForRecording makes a keyframe in each second by itself, so that no plan needs a new process.
+func (e *encoder) encodeForRecording(plan client.FramePlan, pixels []byte) error {
+	if e.input == nil {
+		if err := e.startProcess(fmt.Sprintf("-g %d -b:v %d -maxrate %[2]d -bufsize %[2]d", frameRate, plan.Bitrate)); err != nil {
+			return err
+		}
+	}
+	return e.writePicture(plan, pixels)
+}
+
 func (e *encoder) writePicture(plan client.FramePlan, pixels []byte) error {
 	e.plans <- plan
 	_, err := e.input.Write(pixels)

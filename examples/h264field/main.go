@@ -1,5 +1,6 @@
 // H264field is a field unit that encodes a live camera to H.264, at the bitrate and with the
-// keyframes and thumbnails that the session asks for. Its arguments are ffmpeg's options for the camera. It needs ffmpeg 5.1 or later.
+// keyframes, thumbnails and frames for a recording that the session asks for.
+// Its arguments are ffmpeg's options for the camera. It needs ffmpeg 5.1 or later.
 //
 //	export GALEWRIGHT_URL=ws://ADDRESS GALEWRIGHT_TOKEN=FIELD_TOKEN   # printed by galewright dev
 //	go run ./examples/h264field -f v4l2 -i /dev/video0
@@ -57,6 +58,8 @@ func streamCamera(ctx context.Context, inputOptions []string, config client.Conf
 	videoEncoder, thumbnailEncoder := &encoder{frameEncoded: session.SendFrame}, &encoder{frameEncoded: session.SendFrame}
 	defer videoEncoder.stopProcess()
 	defer thumbnailEncoder.stopProcess()
+	recordingEncoder := &encoder{frameEncoded: session.SendFrame}
+	defer recordingEncoder.stopProcess()
 	for picture, err := range capturePictures(ctx, inputOptions) {
 		if ctx.Err() != nil || session.GetStatus().Status == client.Ended {
 			break
@@ -71,6 +74,11 @@ func streamCamera(ctx context.Context, inputOptions []string, config client.Conf
 		}
 		if plan, encode := session.PlanThumbnail(); encode {
 			if err := thumbnailEncoder.encodeThumbnail(plan, picture.pixels); err != nil {
+				return err
+			}
+		}
+		if plan, encode := session.PlanRecordingFrame(); encode {
+			if err := recordingEncoder.encodeForRecording(plan, picture.pixels); err != nil {
 				return err
 			}
 		}

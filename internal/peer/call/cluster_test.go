@@ -14,6 +14,8 @@ import (
 	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/native"
+	"github.com/galewright/galewright/internal/peer/storage/objectstore"
+	"github.com/galewright/galewright/internal/peer/storage/transferio"
 	"github.com/galewright/galewright/internal/platform/clock"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/sfu"
@@ -35,6 +37,8 @@ type cluster struct {
 	pool     *pool.Pool
 	sfus     []*sfuHost
 	sockets  []*socket
+	// bucket is nil in a cluster without files.
+	bucket objectstore.Bucket
 	// pathEnds holds the ends of each path by its key.
 	pathEnds map[string][]*pathEnd
 	// isFrozen stops the registry, as the loss of its majority does.
@@ -57,10 +61,14 @@ type socket struct {
 }
 
 func newCluster(t testing.TB, seed uint64, topology registry.Topology) *cluster {
+	return newClusterWithBucket(t, seed, topology, nil)
+}
+
+func newClusterWithBucket(t testing.TB, seed uint64, topology registry.Topology, bucket objectstore.Bucket) *cluster {
 	keys, err := token.NewKeySet(token.Key{ID: "test", Secret: make([]byte, token.MinSecretBytes)})
 	require.NoError(t, err)
 	c := &cluster{
-		Scheduler: virtualtime.NewScheduler(seed), t: t, registry: registry.New(), keys: keys,
+		Scheduler: virtualtime.NewScheduler(seed), t: t, registry: registry.New(), keys: keys, bucket: bucket,
 		pathEnds: map[string][]*pathEnd{}, attemptCounts: map[string]int{}, freezeCounts: map[string]int{},
 	}
 	c.pool = pool.New(pool.Config{Cluster: c, Logger: discardLogger})
@@ -213,7 +221,10 @@ type sfuHost struct {
 
 func (c *cluster) startSFU() {
 	started := &sfuHost{host: c.newHost(link{}), id: fmt.Sprint("sfu-", len(c.sfus))}
-	started.server = sfu.New(sfu.Config{ID: started.id}, started, c.Random.Uint64()|1)
+	started.server = sfu.New(sfu.Config{ID: started.id, Bucket: c.bucket}, started, c.Random.Uint64()|1)
+	if c.bucket != nil {
+		started.server.AssumeStorageConfirmed()
+	}
 	c.sfus = append(c.sfus, started)
 }
 
@@ -258,6 +269,7 @@ func (h *sfuHost) StartLeg(config native.Config, stopped func(engine.Status, boo
 	}
 	p.onAudio = func(packet wire.AudioPacket) { h.speechCount++; config.Events.AudioReceived(packet) }
 	p.onMessage = func(message wire.Message) { h.messageCount++; config.Events.MessageReceived(message) }
+	p.Output = &fileOutput{peer: p, executor: transferio.NewExecutor(stored, nil), onProgress: config.Events.TransferProgressed}
 	p.onSettings = func() { config.Events.SettingsChanged(p.settings) }
 	p.onStop = func() { stopped(p.status, p.device.HasSessionEnded()) }
 	return sfuLeg{p, engine.NewLeg(p.device.Engine)}, nil

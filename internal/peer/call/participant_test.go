@@ -46,6 +46,8 @@ type participant struct {
 	// references holds the capture time of the newest frame that was encoded or decoded, and trackShownAt when another track than the camera last had a picture.
 	references   map[wire.StreamID]time.Duration
 	trackShownAt time.Duration
+	// buffer is nil unless the test records the call.
+	buffer *bufferDisk
 }
 
 type sample struct {
@@ -122,6 +124,9 @@ func (p *participant) repeatEvent(interval time.Duration, event func(now time.Du
 }
 
 func (p *participant) captureFrame(now time.Duration, id wire.TrackID) {
+	if p.buffer != nil {
+		p.buffer.captureTimes = append(p.buffer.captureTimes, p.cluster.Now())
+	}
 	if p.isForwarding {
 		header := wire.FrameHeader{CapturedAt: now, Keyframe: p.cluster.Now()/frameInterval%forwardedGOPLength == 0}
 		p.device.ForwardFrame(now, p.encodeFrame(engine.FramePlan{FrameHeader: header, Bitrate: 300_000}))
@@ -135,6 +140,7 @@ func (p *participant) captureFrame(now time.Duration, id wire.TrackID) {
 	}
 	sendLater(p.device.HandleCapture(now, engine.Capture{Track: id, Fingerprint: uint64(now)}))
 	sendLater(p.device.PlanThumbnail(now, id))
+	p.encodeForRecording(now, id)
 }
 
 // encodeFrame returns a frame that names its own picture and its reference.
@@ -144,7 +150,9 @@ func (p *participant) encodeFrame(plan engine.FramePlan) wire.Frame {
 		size *= 4
 	}
 	frame := wire.Frame{FrameHeader: plan.FrameHeader, Payload: encodeNumbers(p.cluster.Now(), p.references[plan.StreamID]), ElidedSize: size}
-	p.references[plan.StreamID] = p.cluster.Now()
+	if p.references[plan.StreamID] = p.cluster.Now(); p.buffer != nil {
+		frame.Payload, frame.ElidedSize = append(frame.Payload, make([]byte, size)...), 0
+	}
 	return frame
 }
 
