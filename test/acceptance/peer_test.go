@@ -38,6 +38,8 @@ type instance struct {
 	setClockPaused func(bool)
 	crashed        bool
 	devices        captureDevices
+	// hasOwnCamera is true if the test replaces captureMedia.
+	hasOwnCamera bool
 
 	statuses     eventLog[client.Status]
 	settings     eventLog[client.Settings]
@@ -107,7 +109,7 @@ func (p *peer) startInstance() {
 	i.Session, err = client.Connect(c.t.Context(), config)
 	require.NoError(c.t, err)
 	p.instance, c.instances = i, append(c.instances, i)
-	if p.side == scenario.Field {
+	if p.side == scenario.Field && !i.hasOwnCamera {
 		go i.captureMedia(c.video)
 	}
 }

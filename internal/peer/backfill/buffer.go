@@ -21,8 +21,7 @@ const (
 	// idleTimeout closes the group of a stream that has stopped.
 	idleTimeout = 5 * time.Second
 	// edgeTolerance is how much later the live stream may start, and how much earlier it may stop, without an upload.
-	// An SFU counts no shorter interval as a gap.
-	edgeTolerance = 400 * time.Millisecond
+	edgeTolerance = recording.MaxFrameGap
 	// uploadDelay follows the settling of a group, or a failure. Late speech and an SFU's last segment are stored meanwhile.
 	uploadDelay = 3 * time.Second
 	// checkInterval separates two passes over the groups.

@@ -100,15 +100,17 @@ func (b *Buffer) BuildOffer(locator string, digest []byte) *wire.OutgoingFile {
 	}}
 }
 
-// HandleOutcome ends the upload id.
-func (b *Buffer) HandleOutcome(now time.Duration, id wire.TransferID, isCompleted bool) {
+// HandleOutcome ends the upload id. outcome is NO_TRANSFER_STATE if the engine cannot take it yet, which is no failure.
+func (b *Buffer) HandleOutcome(now time.Duration, id wire.TransferID, outcome wire.TransferState) {
 	b.uploads = slices.DeleteFunc(b.uploads, func(ended *upload) bool { return ended.id == id })
 	b.deleteGroups(func(g *group) bool {
 		if g.upload == nil || g.upload.id != id {
 			return false
 		}
-		g.upload, g.uploadAt, g.failureCount = nil, now+uploadDelay, g.failureCount+1
-		return isCompleted || g.failureCount == maxFailureCount
+		if g.upload, g.uploadAt = nil, now+uploadDelay; outcome.IsTerminal() {
+			g.failureCount++
+		}
+		return outcome == wire.TransferState_TRANSFER_COMPLETED || g.failureCount == maxFailureCount
 	})
 	b.checkAt = now
 }

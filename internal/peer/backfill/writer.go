@@ -54,7 +54,12 @@ func (b *Buffer) AddFrame(now time.Duration, frame wire.Frame) bool {
 // AddSpeech adds a copy of packet, unless the buffer is full.
 func (b *Buffer) AddSpeech(now time.Duration, packet wire.AudioPacket) {
 	record := recording.Record{Kind: recording.KindSpeech, Time: packet.CapturedAt, Payload: packet.Payload}
-	b.addRecord(now, b.getWriter(record.Kind, 0), record, true)
+	w := b.getWriter(record.Kind, 0)
+	if record.Time-w.lastTime > recording.MaxFrameGap {
+		// An SFU begins a new interval here, and no single one would cover the group.
+		b.stopWriter(w)
+	}
+	b.addRecord(now, w, record, true)
 }
 
 // AddSpan adds a pause or a mute that no SFU may know of. It is always uploaded.
@@ -67,6 +72,15 @@ func (b *Buffer) AddSpan(now time.Duration, kind recording.Kind, start time.Dura
 
 // StopTrack follows a picture of track that is not added, so that the next added one is a keyframe.
 func (b *Buffer) StopTrack(track wire.TrackID) { b.stopWriter(b.getWriter(recording.KindFrame, track)) }
+
+// StopStreams is StopTrack for all streams of kind.
+func (b *Buffer) StopStreams(kind recording.Kind) {
+	for _, w := range b.writers {
+		if w.stream.kind == kind {
+			b.stopWriter(w)
+		}
+	}
+}
 
 // CloseGroups writes all records.
 func (b *Buffer) CloseGroups() {

@@ -111,8 +111,13 @@ func (d *Device) admitPicture(id wire.TrackID, capturedAt time.Duration) (plan e
 // OfferRecording answers backfill.Output.StartUpload. digest is nil if a chunk is unreadable.
 func (d *Device) OfferRecording(now time.Duration, locator string, digest []byte) {
 	buffer := d.recording.buffer
-	if offer := buffer.BuildOffer(locator, digest); offer != nil && d.SendFile(now, offer) != nil && d.AsDeviceLeg().GetRecordingState().CanUpload {
-		buffer.HandleOutcome(now, wire.TransferID(offer.Id), false)
+	switch offer := buffer.BuildOffer(locator, digest); {
+	case offer == nil:
+	case len(digest) == 0:
+		buffer.HandleOutcome(now, wire.TransferID(offer.Id), wire.TransferState_TRANSFER_FAILED)
+	case d.SendFile(now, offer) != nil:
+		// The application has too many unfinished transfers, the store is not open yet, or the instance has stopped.
+		buffer.HandleOutcome(now, wire.TransferID(offer.Id), wire.TransferState_NO_TRANSFER_STATE)
 	}
 }
 
@@ -120,7 +125,7 @@ func (d *Device) OfferRecording(now time.Duration, locator string, digest []byte
 func (d *Device) takeRecordingProgress(progress transfer.Progress) bool {
 	isUpload := progress.Outgoing && backfill.IsUpload(progress.File)
 	if isUpload && progress.State.IsTerminal() && d.recording.buffer != nil {
-		d.recording.buffer.HandleOutcome(d.now, progress.ID, progress.State == wire.TransferState_TRANSFER_COMPLETED)
+		d.recording.buffer.HandleOutcome(d.now, progress.ID, progress.State)
 	}
 	return isUpload
 }
@@ -154,8 +159,11 @@ func (d *Device) advanceRecording() time.Duration {
 		buffer.SetSession(state.SessionCreatedAtMs)
 		d.recording.pause.update(d, recording.KindPause, isBuffering && state.IsPaused)
 		d.recording.mute.update(d, recording.KindMute, isBuffering && state.IsMuted)
-		if !isBuffering {
-			buffer.CloseGroups()
+		if !isBuffering || state.IsMuted {
+			buffer.StopStreams(recording.KindSpeech)
+		}
+		if !isBuffering || state.IsPaused {
+			buffer.StopStreams(recording.KindFrame)
 		}
 		deadline = buffer.Advance(d.now, !isBuffering, state.CanUpload)
 		d.AsDeviceLeg().SetUploadsPending(isBuffering || !buffer.IsEmpty())

@@ -167,7 +167,12 @@ func TestOperatorsEndDuringAnOutageKeepsTheOutage(t *testing.T) {
 func TestRecordedCallWithoutAGapUploadsNothing(t *testing.T) {
 	for _, access := range []link{cellular, geo} {
 		runRecordedCall(t, recordingOptions{access: access}, func(t *testing.T, c *recordedCall) {
-			c.RunFor(30 * time.Second)
+			for _, setting := range []wire.Setting{wire.Setting_MUTE, wire.Setting_PAUSE_VIDEO} {
+				c.field.applyAction(setting, true)
+				c.RunFor(2 * time.Second)
+				c.field.applyAction(setting, false)
+				c.RunFor(15 * time.Second)
+			}
 			leftAt := c.Now()
 			c.finishCall()
 			_, uploaded := c.readStoredMedia()
