@@ -154,7 +154,7 @@ func TestBackfillWaitsOnAMeteredUplinkAndOutlastsAnOperatorsEnd(t *testing.T) {
 }
 
 func TestOperatorsEndDuringAnOutageKeepsTheOutage(t *testing.T) {
-	runRecordedCall(t, recordingOptions{access: cellular}, func(t *testing.T, c *recordedCall) {
+	runRecordedCall(t, recordingOptions{access: cellular}, func(_ *testing.T, c *recordedCall) {
 		start, end := c.runOutage(20 * time.Second)
 		c.changeCall(&registry.CallChange{End: true})
 		c.runOutage(10 * time.Second)
