@@ -11,7 +11,7 @@ import (
 var files embed.FS
 
 // contentSecurityPolicy permits only the console's own files. Trusted Types make any use of a string as HTML an error.
-const contentSecurityPolicy = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; " +
+const contentSecurityPolicy = "default-src 'self'; img-src data:; media-src blob:; base-uri 'none'; form-action 'none'; " +
 	"frame-ancestors 'none'; require-trusted-types-for 'script'"
 
 // AddRoutes serves the console at the root of mux.

@@ -6,6 +6,8 @@ import { updateChildren } from "./dom.js";
 import { formatDuration } from "./format.js";
 import { renderFreezes } from "./freezes.js";
 import { renderOverview } from "./overview.js";
+import { renderRecording } from "./recording.js";
+import { renderRecordingList } from "./recording-list.js";
 import { restoreScrollPosition, suspendScrollTracking } from "./scroll.js";
 import { renderSession } from "./session.js";
 import { renderSessionList } from "./session-list.js";
@@ -28,6 +30,8 @@ let refreshError;
 
 function renderRoute(route) {
   if (route.has("session")) return renderSession(route.get("session"));
+  if (route.has("recording")) return renderRecording(route.get("recording"));
+  if (route.get("view") === "recordings") return renderRecordingList(route);
   if (route.get("view") === "freezes") return renderFreezes(route);
   return route.get("view") === "sessions" ? renderSessionList(route) : renderOverview();
 }
