@@ -4,8 +4,6 @@ import type { Session } from "../src/index.js";
 import { createElement, findElement, setText } from "./dom.js";
 import { formatSize } from "./file-texts.js";
 
-const RECORDING_NOTICE = "This call is recorded. Paused video and muted speech are not.";
-
 function askBeforeClosing(event: Event): void {
   event.preventDefault();
 }
@@ -22,7 +20,7 @@ export function showRecording(session: Session): void {
   const renderRecording = (): void => {
     const { isRecorded, recordingBacklogSize: size } = session.status;
     badge.hidden = !isRecorded;
-    setText("#recording-notice", isRecorded ? RECORDING_NOTICE : "");
+    setText("#recording-notice", isRecorded ? "This call is recorded." : "");
     setText("#recording-backlog", size > 0 ? `Recording still to upload: ${formatSize(size)}.` : "");
     if (size > 0 && session.settings.local.finishesUploads) addEventListener("beforeunload", askBeforeClosing);
     else removeEventListener("beforeunload", askBeforeClosing);

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Role } from "../../src/index.js";
-import { CallPage, computeDigest, createRandomFile, formatLink } from "../support/call.js";
+import { CallPage, computeDigest, createRandomFile, inviteParticipant } from "../support/call.js";
 import { Environment } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
 
@@ -9,10 +9,7 @@ test("a colleague downloads a file that was uploaded after the end of its call",
   Environment.run(
     async (environment: Environment): Promise<void> => {
       const { cluster } = environment;
-      const invite = async (command: string): Promise<string> => {
-        const { tokens } = await cluster.runCommand<{ tokens: Record<string, { token: string }> }>(command);
-        return formatLink(environment, Object.values(tokens)[0]?.token ?? "");
-      };
+      const invite = inviteParticipant.bind(undefined, environment);
       const openLink = (role: Role, link: string): Promise<CallPage> => CallPage.open(environment, role, link);
       const anaLink = await invite("calls create survey --topology sfu --field Ana");
       const colleagueLink = await invite("calls add survey Chloe");

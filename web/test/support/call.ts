@@ -183,9 +183,14 @@ interface Invitations {
   tokens: Record<string, { token: string }>;
 }
 
-export async function joinCall(environment: Environment, role: Role, invitation: string): Promise<CallPage> {
+/** Runs the command `invitation`, and returns the link of the participant whom it adds. */
+export async function inviteParticipant(environment: Environment, invitation: string): Promise<string> {
   const { tokens } = await environment.cluster.runCommand<Invitations>(invitation);
-  return CallPage.open(environment, role, formatLink(environment, Object.values(tokens)[0]?.token ?? ""));
+  return formatLink(environment, Object.values(tokens)[0]?.token ?? "");
+}
+
+export async function joinCall(environment: Environment, role: Role, invitation: string): Promise<CallPage> {
+  return CallPage.open(environment, role, await inviteParticipant(environment, invitation));
 }
 
 export async function waitUntilHealthy({ field, expert }: Call, path?: PathKind): Promise<void> {

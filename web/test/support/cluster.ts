@@ -167,9 +167,14 @@ export class Cluster {
     for (const other of SIGNALING_HOSTS.toSpliced(survivorIndex, 1)) this.nodes.get(other)?.kill();
   }
 
+  /** Returns the address of the console, signed in. `route` is the parameters of its fragment. */
+  formatConsoleUrl(route: string): string {
+    return `https://${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403/#${route}&key=${encodeURIComponent(this.readAdminKey())}`;
+  }
+
   /** Returns the answer to a GET of `path` below /v1/ of the admin API. */
   async requestApi<Answer>(path: string): Promise<Answer> {
-    const key = readFileSync(join(this.directory, "operator/admin-key.secret"), "utf8").trim();
+    const key = this.readAdminKey();
     const url = `https://${SERVER_ADDRESSES[SIGNALING_HOSTS[0]]}:7403/v1/${path}`;
     const request = `curl -sf --noproxy '*' --cacert '${this.caPath}' -H 'Authorization: Bearer ${key}' ${url}`;
     return JSON.parse(await this.network.runScript("servers", request)) as Answer;
@@ -192,6 +197,10 @@ export class Cluster {
       return;
     }
     throw new Error("the field peer has no signaling socket");
+  }
+
+  private readAdminKey(): string {
+    return readFileSync(join(this.directory, "operator/admin-key.secret"), "utf8").trim();
   }
 
   private startNode(kind: string, nodeId: number, flags: string[] = []): NamespaceProcess {
