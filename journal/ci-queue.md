@@ -93,7 +93,25 @@ The delay left each job exposed to a burst that begins while it runs. In 212 s o
 |---|---|
 | Repeat a job that failed while time was stolen | Rejected above: it keeps passes and discards failures, so it hides intermittent bugs |
 | Let such a job finish, discard its verdict either way, and repeat it | Fair, but it discards failures that it has seen, and wastes the rest of the job |
-| Abort the job at the pause, before it has a verdict (chosen) | The decision reads only the hypervisor's counter, which no product bug can raise. Each job still has one complete run, so a bug that shows in one run of ten is caught as often as on a quiet host. A failure that the job has already printed stands |
+| Abort the job at the pause, before it has a verdict (chosen) | The decision reads only the hypervisor's counter. Each job still has one complete run, and a failure that it has already printed stands. The review below lists what this misses |
 
-A long job is aborted more often, so the acceptance tests under the race detector and the deployment tests are now four jobs each. `go test ./...` stays one command, and resumes from Go's
-test cache, which the script empties first. A terminated job now gets its whole cleanup time: the queue used to kill the process group as soon as its shell had exited, which could leave a browser running.
+A long job is aborted more often, so the acceptance tests under the race detector and the deployment tests are now four jobs each. `go test ./...` stays one command, and `.ci/pin` skips
+the packages that have passed in an earlier start. A terminated job now gets its whole cleanup time: the queue used to kill the process group as soon as its shell had exited, which could leave a browser running.
+
+### Review of the aborts
+
+Another model read the first version, and reproduced two faults with a module of two packages. Both are fixed.
+
+| Fault | Fix |
+|---|---|
+| `go test ./...` prints packages in their order. A package that had failed was invisible while an earlier one ran, so an abort gave it a second run | `.ci/pin` copies each binary's output to a file that the queue reads before an abort |
+| The job was meant to resume from Go's test cache, but `go test -exec` caches nothing. Each abort would have discarded up to 326 s on 12 cores | `.ci/pin` marks a package that has passed, and `-count 1` is back |
+
+The first version also claimed that a bug is caught as often as on a quiet host. That holds only for a failure that takes no longer than a pass. These limits remain on a contended host:
+
+- A run that hangs, or waits for a timeout, is longer, so it is more often aborted before it prints. An intermittent hang can get up to eight more starts. A failure that always occurs is still reported.
+- A failed assertion counts as printed only when its test ends, unless the job has `-v` and the assertion is testify's.
+- A bug that needs a pause of half a second is now mostly left to the tests that pause a process themselves.
+- An aborted Go test runs no cleanup, so its temporary files and loop mounts stay. Its processes end with it.
+
+The shards omit no test: each takes every fourth line of `go test -list`, and one without a pass fails.

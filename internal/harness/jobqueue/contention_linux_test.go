@@ -114,3 +114,26 @@ func TestPauseAbortsJobAndWaitsForItsOtherProcessGroups(t *testing.T) {
 func TestPauseKeepsFailureThatJobHasPrinted(t *testing.T) {
 	assert.Equal(t, verdictFailed, runWithPause(t, `echo '    --- FAIL: TestA'; touch "$marker"; sleep 1; exit 1`))
 }
+
+// copyPinScript returns a copy of .ci/pin with an output directory of its own.
+func copyPinScript(t *testing.T) (scriptPath string) {
+	root := t.TempDir()
+	require.NoError(t, os.CopyFS(filepath.Join(root, ".ci"), os.DirFS("../../../.ci")))
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "bin", "ci"), 0o700))
+	return filepath.Join(root, ".ci", "pin")
+}
+
+// The pipe stands for "go test", which withholds a package's output while an earlier package runs.
+func TestPauseKeepsFailureThatTestRunnerHasNotPrinted(t *testing.T) {
+	command := "bash '" + copyPinScript(t) + `' false | cat >/dev/null || touch "$marker"; sleep 1; exit 1`
+	assert.Equal(t, verdictFailed, runWithPause(t, command))
+}
+
+func TestOnlyPackageThatHasPassedIsSkippedInLaterStart(t *testing.T) {
+	runPackage := "bash '" + copyPinScript(t) + "' "
+	assert.Equal(t, verdictFailed, runWithPause(t, runPackage+"false | cat"))
+	assert.Equal(t, verdictFailed, runWithPause(t, runPackage+"false | cat"))
+	assert.Equal(t, verdictPassed, runWithPause(t, runPackage+"true | cat"))
+	assert.Equal(t, verdictPassed, runWithPause(t, runPackage+"false | cat"))
+	assert.Equal(t, verdictFailed, runWithPause(t, "cd ..; "+runPackage+"false | cat"))
+}

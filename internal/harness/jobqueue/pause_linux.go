@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
 	"regexp"
 	"time"
 )
@@ -20,6 +21,12 @@ var (
 	// failurePattern matches the first output of a failing Go or Node.js test.
 	failurePattern = regexp.MustCompile(`(?m)^\s*(--- FAIL|FAIL|panic:|WARNING: DATA RACE|Error Trace:|✖)`)
 )
+
+// mayContainFailure is also true if the file at logPath exists and is unreadable.
+func mayContainFailure(logPath string) bool {
+	output, err := os.ReadFile(logPath)
+	return err != nil && !errors.Is(err, os.ErrNotExist) || failurePattern.Match(output)
+}
 
 // waitForPause returns true when a core is paused, and false when ctx ends first.
 // readStolenTimes returns the total of each core.

@@ -21,6 +21,8 @@ const (
 	failuresName = "failures.txt"
 	// coresVariable tells a job its cores, separated by commas.
 	coresVariable = "JOB_CORES"
+	// unbufferedLogVariable names a file to which a job appends output that its test runner prints only later.
+	unbufferedLogVariable = "JOB_UNBUFFERED_LOG"
 )
 
 var (
@@ -88,19 +90,22 @@ func (r runner) executeCommand(
 		return nil, err
 	}
 	defer logFile.Close()
+	// A test binary has another working directory.
+	unbufferedLogPath, err := filepath.Abs(logFile.Name() + ".unbuffered")
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	go func() {
-		if waitForPause(ctx) {
-			if output, err := os.ReadFile(logFile.Name()); err == nil && !failurePattern.Match(output) {
-				abort(errPaused)
-			}
+		if waitForPause(ctx) && !mayContainFailure(logFile.Name()) && !mayContainFailure(unbufferedLogPath) {
+			abort(errPaused)
 		}
 	}()
 	command := exec.CommandContext(ctx, "taskset", "-c", coreList, "bash", "-euo", "pipefail", "-c", current.command)
-	command.Env = append(os.Environ(), coresVariable+"="+coreList)
+	command.Env = append(os.Environ(), coresVariable+"="+coreList, unbufferedLogVariable+"="+unbufferedLogPath)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	// A job that exits before its cancellation keeps its result.
