@@ -3,6 +3,8 @@
 package directorybucket
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -23,6 +25,8 @@ import (
 const (
 	// StagingDirectory holds each object until it is durable. It contains no key.
 	StagingDirectory = ".staging"
+	// markerName is that of a file with a random ID. It tells the directory from another one with its path, such as an empty mount point.
+	markerName = ".marker"
 	// stagingRetention is the time without a write after which a staged file has lost its writer.
 	stagingRetention = 24 * time.Hour
 	// maxLinkAttemptCount bounds the races against deletions, which remove empty directories.
@@ -30,7 +34,11 @@ const (
 )
 
 // Bucket is a directory on a file system with hard links.
-type Bucket struct{ root string }
+type Bucket struct {
+	root string
+	// marker is the content of markerName at Open.
+	marker []byte
+}
 
 // Open creates directory if it is missing, and deletes what crashed writers have left in it.
 func Open(directory string) (*Bucket, error) { return openWith(filesystem.Host{}, directory) }
@@ -51,7 +59,23 @@ func openWith(files filesystem.FileSystem, directory string) (*Bucket, error) {
 			_ = os.Remove(filepath.Join(staging, file.Name())) // Another process may have been first.
 		}
 	}
-	return &Bucket{root}, err
+	bucket := &Bucket{root: root}
+	if err == nil {
+		bucket.marker, err = bucket.loadMarker()
+	}
+	return bucket, err
+}
+
+// loadMarker writes only into a new bucket, so that a node starts on a full disk.
+func (b *Bucket) loadMarker() ([]byte, error) {
+	if marker, err := os.ReadFile(b.FormatLocation(markerName)); !errors.Is(err, fs.ErrNotExist) {
+		return marker, err
+	}
+	created := rand.Text()
+	if err := b.linkObject(context.Background(), markerName, strings.NewReader(created), int64(len(created))); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return os.ReadFile(b.FormatLocation(markerName))
 }
 
 // FormatLocation returns the path of key.
@@ -68,6 +92,14 @@ func (b *Bucket) resolveKey(key string) (string, error) {
 
 // CreateObject gives a synced file its key with a hard link, which fails if the key exists.
 func (b *Bucket) CreateObject(ctx context.Context, key string, content io.Reader, size int64, _ [sha256.Size]byte) error {
+	if err := b.checkAvailability(); err != nil {
+		return err
+	}
+	err := b.linkObject(ctx, key, content, size)
+	return cmp.Or(b.checkAvailability(), err)
+}
+
+func (b *Bucket) linkObject(ctx context.Context, key string, content io.Reader, size int64) error {
 	target, err := b.resolveKey(key)
 	if err != nil {
 		return err
@@ -75,7 +107,7 @@ func (b *Bucket) CreateObject(ctx context.Context, key string, content io.Reader
 	staged := filepath.Join(b.root, StagingDirectory, rand.Text())
 	defer os.Remove(staged)
 	if err := errors.Join(writeFile(staged, content, size), ctx.Err()); err != nil {
-		return b.checkAbsence(err)
+		return err
 	}
 	for range maxLinkAttemptCount {
 		// The error of a lost race must not look like that of an existing key.
@@ -192,10 +224,16 @@ func (b *Bucket) checkAbsence(err error) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if _, statErr := os.Stat(filepath.Join(b.root, StagingDirectory)); statErr != nil {
-		return fmt.Errorf("directorybucket: %s is not available", b.root)
+	return cmp.Or(b.checkAvailability(), err)
+}
+
+// checkAvailability fails unless b.root is the directory that Open found.
+func (b *Bucket) checkAvailability() error {
+	_, stagingErr := os.Stat(filepath.Join(b.root, StagingDirectory))
+	if marker, err := os.ReadFile(b.FormatLocation(markerName)); stagingErr != nil || err != nil || !bytes.Equal(marker, b.marker) {
+		return fmt.Errorf("directorybucket: %s is not available, or is another directory than at the start", b.root)
 	}
-	return err
+	return nil
 }
 
 func (b *Bucket) ignoreAbsence(err error) error {

@@ -2,6 +2,7 @@ package directorybucket_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -62,4 +63,21 @@ func TestMissingBucketIsNotAnEmptyOne(t *testing.T) {
 		require.ErrorContains(t, err, "is not available")
 		require.NotErrorIs(t, err, fs.ErrNotExist)
 	}
+}
+
+// The file system is unmounted, and another node of the host then starts on the empty mount point.
+func TestBucketDoesNotContinueInAnotherDirectoryWithItsPath(t *testing.T) {
+	bucket, directory := openBucket(t)
+	require.NoError(t, objectstore.CreateObject(t.Context(), bucket, "a/saved", []byte("abc")))
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	_, err := directorybucket.Open(directory)
+	require.NoError(t, err)
+	require.ErrorContains(t, objectstore.CreateObject(t.Context(), bucket, "a/next", []byte("abc")), "is not available")
+	_, err = bucket.GetObjectSize(t.Context(), "a/saved")
+	require.ErrorContains(t, err, "is not available")
+	_, err = bucket.ListObjects(t.Context(), "a/")
+	require.ErrorContains(t, err, "is not available")
+
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".unmounted", directory)))
+	require.NoError(t, objectstore.CreateObject(t.Context(), bucket, "a/next", []byte("abc")))
 }
