@@ -109,12 +109,6 @@ func (p *javaPeer) waitForLines(t *testing.T, since time.Time, prefixes ...strin
 	}
 }
 
-// acceptingDecoder decodes any frame.
-type acceptingDecoder struct{}
-
-func (acceptingDecoder) Decode(client.Frame) error { return nil }
-func (acceptingDecoder) Reset()                    {}
-
 func TestJavaPeerRecoversFromAnOutage(t *testing.T) {
 	if os.Getenv(javaVariable) == "" {
 		t.Skip("set", javaVariable+"=1 to bind package mobile, with a JDK and a C compiler")

@@ -39,8 +39,12 @@ func (f *file) waitForUploadProgress() {
 }
 
 func (g *groupCall) runFilesCommand(t *testing.T, args ...string) *process {
+	return g.runAPICommand(t, "files", args...)
+}
+
+func (g *groupCall) runAPICommand(t *testing.T, group string, args ...string) *process {
 	environment := []string{"GALEWRIGHT_ADMIN_URL=" + strings.Join(g.api.URLs, ","), "GALEWRIGHT_API_KEY=" + g.cluster.GetAPIKey()}
-	return startProcess(t, environment, append([]string{"files"}, args...)...)
+	return startProcess(t, environment, append([]string{group}, args...)...)
 }
 
 // fetchAsParticipant requests path from the listener that peers use.
