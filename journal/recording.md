@@ -29,6 +29,21 @@ upload nothing, but does not report them as durable, and asks for a keyframe. So
 
 The tests compare ffmpeg's hash of every decoded picture with that of its source, for VP8, H.264 and AV1, across a change of size.
 
+## Faults with real processes
+
+One run of each, with a Go technician at 15 pictures a second, VP8, and a directory as the storage. Each picture had a label, which was counted in the file. ffmpeg decoded every file.
+
+| Fault | Pictures | Missing | Twice |
+|---|---|---|---|
+| The SFU is killed | 162 | 0 | 0 |
+| The SFU is drained | 168 | 0 | 0 |
+| The storage fails for 15 s | 385 | 0 | 0 |
+| The same, and the SFU is killed after 10 s of that | 385 | 0 | 0 |
+| The only expert is cut off for 33 s | 533 | 0 | 0 |
+| An outage of 60 s, in which the expert's program restarts and the storage fails for 45 s | 1,126 | 1 | 0 |
+
+The missing picture was about half a second after the link's return, within a `live` interval. Most likely rate control skipped it: a gap of up to 0.5 s is not filled, because each such gap would cost a second of upload and a keyframe.
+
 ## One time for one capture
 
 Each SFU estimates when a device's clock read 0, and the estimates differ by milliseconds. With those differences, speech that is both live and uploaded would be in the file twice.

@@ -19,6 +19,8 @@ import (
 const (
 	fieldRole   = "field"
 	cameraLabel = "Camera"
+	// maxMediaCount bounds the files of a recording. Those of the camera come first.
+	maxMediaCount = 1024
 )
 
 // Store is the part of a [catalog.Catalog] that an assembly uses.
@@ -31,8 +33,9 @@ type Store interface {
 // assembler is one run of Assemble.
 type assembler struct {
 	*index
-	store    Store
-	revision catalog.Revision
+	store      Store
+	revision   catalog.Revision
+	mediaCount int
 }
 
 // Assemble stores the media files of listing, and returns their manifest.
@@ -61,13 +64,14 @@ func Assemble(ctx context.Context, store Store, listing *catalog.RecordingListin
 		}
 		manifest.Tracks = append(manifest.Tracks, track)
 	}
+	manifest.IsTruncated = a.isTruncated || a.events.chatSize > maxChatSize
 	return manifest, nil
 }
 
 func (a *assembler) describeCall() *catalog.RecordingManifest {
 	manifest := &catalog.RecordingManifest{
 		CallID: a.revision.Call.ID, Revision: a.revision.Name, Participants: []catalog.RecordedParticipant{},
-		Chat: a.events.chat, IsChatTruncated: a.events.chatSize > maxChatSize,
+		Chat: a.events.chat,
 	}
 	slices.SortStableFunc(manifest.Chat, func(a, b catalog.ChatMessage) int { return a.At.Compare(b.At) })
 	if bounds := a.events.measurePresence(func(recording.Participant) bool { return true }); bounds.start <= bounds.end {
@@ -101,7 +105,10 @@ func (a *assembler) assembleTrack(ctx context.Context, key trackKey) (catalog.Re
 	}
 	track.Intervals = classifyTime(runs, bounds, a.events.periods, a.events.listPauses(key))
 	for _, plan := range planFiles(runs, a.events.periods, isCamera) {
-		if file := newMediaFile(plan, a.speech); file != nil {
+		if a.mediaCount == maxMediaCount {
+			a.isTruncated = true
+		} else if file := newMediaFile(plan, a.speech); file != nil {
+			a.mediaCount++
 			media, err := a.storeMedia(ctx, file, fmt.Sprint(name, "-", len(track.Media)+1))
 			if err != nil {
 				return track, err

@@ -155,6 +155,19 @@ func TestCallWithoutVideoKeepsItsSpeechAndInvalidUploadsChangeNothing(t *testing
 	require.Equal(t, expected.Tracks[0].Media[0].SHA256, c.assemble().Tracks[0].Media[0].SHA256)
 }
 
+func TestUploadBeyondALimitTruncatesTheManifestAndKeepsTheCamera(t *testing.T) {
+	t.Parallel()
+	scene, c := encodeScene(t, wire.CodecVP8, "160x96", 10), newRecordedCall(t, [2]int{0, frameCount})
+	c.receiveFrames(scene.frames)
+	require.False(t, c.assemble().IsTruncated)
+	keyframe := scene.frames[0]
+	keyframe.Payload = keyframe.Payload[:10]
+	c.uploadSegment(buildUpload(slices.Repeat([]wire.Frame{keyframe}, 4097), nil))
+	manifest := c.assemble()
+	require.True(t, manifest.IsTruncated)
+	require.Equal(t, scene.hashes, hashPictures(t, nil, c.saveMedia(manifest, manifest.Tracks[0].Media[0])))
+}
+
 func TestOnlyTwoRevisionsStayAndADeletionLeavesNoMedia(t *testing.T) {
 	t.Parallel()
 	scene, c := encodeScene(t, wire.CodecVP8, "160x96", 10), newRecordedCall(t, [2]int{0, frameCount})

@@ -14,6 +14,14 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
+// These limits bound the memory and the time that one device can cost. What exceeds them is omitted.
+const (
+	// An element is a piece, a pause or a mute, of about 250 bytes. Four tracks and eight speakers add 30,000 in an hour.
+	maxElementCount           = 1 << 20
+	maxElementCountPerSegment = 4096
+	maxTrackCount             = 256
+)
+
 // index is the result of one pass over the segments. It has no payload, and about one element for each segment and keyframe.
 type index struct {
 	events *eventLog
@@ -25,6 +33,9 @@ type index struct {
 	firstOrigins map[deviceKey]time.Duration
 	// chains holds the newest run of each stream whose next frame can be decoded after it.
 	chains map[chainKey]*run
+	// isTruncated is true if a limit has omitted a record.
+	elementCount int
+	isTruncated  bool
 }
 
 // trackKey has no publisher for the camera, which continues when another technician takes over.
@@ -115,7 +126,13 @@ func buildIndex(ctx context.Context, store Store, segments []*catalog.Segment) (
 func (x *index) addSegment(segment *catalog.Segment, content []byte) {
 	// openSpeech holds the index in x.speech of each source's piece.
 	openSpeech := map[recording.Source]int{}
+	elementLimit := min(x.elementCount+maxElementCountPerSegment, maxElementCount)
 	for record := range iterateRecords(segment, content) {
+		if record.Kind != recording.KindEvent && x.elementCount >= elementLimit {
+			x.isTruncated = true
+			clear(x.chains)
+			continue
+		}
 		origin := x.resolveOrigin(record.source, segment.IsUploaded())
 		instant := origin + record.Time
 		single := piece{span{instant, instant}, segment, record.index, record.index, record.Kind, record.Track, record.source, origin}
@@ -128,9 +145,11 @@ func (x *index) addSegment(segment *catalog.Segment, content []byte) {
 				delete(openSpeech, record.source)
 			} else if !isOpen || !x.speech[pieceIndex].extend(single) {
 				openSpeech[record.source], x.speech = len(x.speech), append(x.speech, single)
+				x.elementCount++
 			}
 		case recording.KindPause, recording.KindMute:
 			x.events.addSpan(segment, record, span{instant, origin + record.GetSpanEnd()})
+			x.elementCount++
 		case recording.KindEvent:
 			if event := (recording.Event{}); !segment.IsUploaded() && json.Unmarshal(record.Payload, &event) == nil {
 				x.events.addEvent(instant, record.source.ParticipantID, event)
@@ -182,6 +201,10 @@ func (x *index) addFrame(record recording.Record, single piece, isAllowed bool) 
 	if record.Track != wire.CameraTrack {
 		track.publisher = chain.participantID
 	}
+	if x.runs[track] == nil && len(x.runs) >= maxTrackCount {
+		x.isTruncated = true
+		return
+	}
 	current, isKeyframe := x.chains[chain], record.Flags&recording.FlagKeyframe != 0
 	header := wire.FrameHeader{Keyframe: true, Codec: record.Codec}
 	if !isAllowed || isKeyframe && !container.CanBeginFile(wire.Frame{FrameHeader: header, Payload: record.Payload}) || !isKeyframe && current == nil {
@@ -199,8 +222,10 @@ func (x *index) addFrame(record recording.Record, single piece, isAllowed bool) 
 			next.parent, next.codec = current, current.codec
 		}
 		current, x.chains[chain], x.runs[track] = next, next, append(x.runs[track], next)
+		x.elementCount++
 	} else if current.end = max(current.end, single.end); !current.pieces[len(current.pieces)-1].extend(single) {
 		current.pieces = append(current.pieces, single)
+		x.elementCount++
 	}
 	current.size += len(record.Payload)
 }

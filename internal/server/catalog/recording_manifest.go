@@ -4,14 +4,14 @@ import "time"
 
 // RecordingManifest describes one revision of a call's recording. docs/recording.md explains the fields.
 type RecordingManifest struct {
-	CallID          string                `json:"call_id"`
-	Revision        string                `json:"revision"`
-	StartedAt       time.Time             `json:"started_at,omitzero"`
-	EndedAt         time.Time             `json:"ended_at,omitzero"`
-	Participants    []RecordedParticipant `json:"participants"`
-	Tracks          []RecordedTrack       `json:"tracks"`
-	Chat            []ChatMessage         `json:"chat"`
-	IsChatTruncated bool                  `json:"chat_truncated,omitempty"`
+	CallID       string                `json:"call_id"`
+	Revision     string                `json:"revision"`
+	StartedAt    time.Time             `json:"started_at,omitzero"`
+	EndedAt      time.Time             `json:"ended_at,omitzero"`
+	Participants []RecordedParticipant `json:"participants"`
+	Tracks       []RecordedTrack       `json:"tracks"`
+	Chat         []ChatMessage         `json:"chat"`
+	IsTruncated  bool                  `json:"truncated,omitempty"`
 	// Files is not stored with the rest, because a file can be deleted.
 	Files []*Entry `json:"files"`
 }

@@ -905,7 +905,7 @@ components:
         participants: {type: array, items: {$ref: "#/components/schemas/RecordedParticipant"}}
         tracks: {type: array, items: {$ref: "#/components/schemas/RecordedTrack"}}
         chat: {type: array, items: {$ref: "#/components/schemas/ChatMessage"}}
-        chat_truncated: {type: boolean, description: Whether the chat has exceeded 16 MiB}
+        truncated: {type: boolean, description: Whether a limit of the assembly has omitted something}
         files: {type: array, items: {$ref: "#/components/schemas/Entry"}}
     TimeRange:
       type: object

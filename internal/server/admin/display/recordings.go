@@ -10,6 +10,9 @@ import (
 // WriteRecording prints the files and the intervals of each track.
 func WriteRecording(output io.Writer, manifest api.RecordingManifest) error {
 	return writeTable(output, func(t *table) {
+		if manifest.IsTruncated {
+			t.addRow("truncated: the recording exceeds a limit of the assembly")
+		}
 		t.addHeader("TRACK FILE BYTES FRAMES STARTED DURATION")
 		for _, track := range manifest.Tracks {
 			for _, media := range track.Media {
