@@ -1,8 +1,10 @@
-import type { Message, Session } from "../src/index.js";
+import type { Message, Session, Status } from "../src/index.js";
 import { Batch, isFinished, type BatchEntry, type UnofferedCounts } from "./batch.js";
+import { hasStorage } from "./call-files-view.js";
 import { cacheRecord, loadRecord, restoreRecord, updateRecord } from "./call-records.js";
 import { createElement, findElement } from "./dom.js";
 import { createFileRow, renderFileRow, type Actions } from "./file-row.js";
+import { describePause } from "./file-texts.js";
 import { openPanel } from "./panel-view.js";
 import { askQuestion } from "./question.js";
 import { describeActionError } from "./status-texts.js";
@@ -62,8 +64,15 @@ export class BatchView {
       "settings",
       throttleRendering((): void => {
         if (!this.row.hidden) this.renderRow();
+        if (!this.toast.hidden) this.toast.textContent = this.describeProgress();
       }),
     );
+    session.on("status", ({ status }: Status): void => {
+      if (status !== "ended") return;
+      // The files that the sender was still preparing will not arrive.
+      if (this.batch.setUnoffered(undefined, performance.now())) this.scheduleRendering();
+      this.renderRow();
+    });
     addEventListener("pagehide", (): void => {
       if (this.isRenderDue) this.saveBatch();
     });
@@ -133,7 +142,8 @@ export class BatchView {
 
   private buildActions(): Actions {
     const { session } = this;
-    const ids = this.listUnfinishedIds();
+    const isOpen = (): boolean => session.status.status !== "ended";
+    const ids = isOpen() ? this.listUnfinishedIds() : [];
     const pausedIds = new Set(session.settings.local.pausedTransfers);
     for (const [id, isPaused] of this.imports) if (isPaused) pausedIds.add(id);
     const setPaused = (isPaused: boolean): Promise<unknown> => {
@@ -149,7 +159,7 @@ export class BatchView {
     if (ids.length === 0) return actions;
     actions["Cancel all"] = async (): Promise<void> => {
       const askedIds = this.listUnfinishedIds();
-      if (!(await askQuestion(`Cancel ${askedIds.length} unfinished files?`))) return;
+      if (!(await askQuestion(`Cancel ${askedIds.length} unfinished files?`, isOpen))) return;
       const unfinishedIds = new Set(this.listUnfinishedIds());
       await Promise.all(
         askedIds.filter((id: string): boolean => unfinishedIds.has(id)).map(session.cancelTransfer.bind(session)),
@@ -158,18 +168,24 @@ export class BatchView {
     return actions;
   }
 
+  private describeProgress(): string {
+    return this.batch.describeProgress(this.isOutgoing, (id: string): string =>
+      describePause(this.session, id, hasStorage()),
+    );
+  }
+
   private renderRow(): void {
     const { counts, size, savedBytes } = this.batch.computeTotals();
     this.row.hidden = counts.all + counts.pending < 2;
     this.row.dataset.state = counts.failed > 0 ? "failed" : "";
     const progress = { max: size || 1, value: savedBytes, hidden: counts.unfinished === 0 };
     Object.assign(findElement("progress", this.row), progress);
-    renderFileRow(this.row, this.batch.describeProgress(this.isOutgoing), this.buildActions(), describeActionError);
+    renderFileRow(this.row, this.describeProgress(), this.buildActions(), describeActionError);
   }
 
   private renderToast(): void {
     const { all, failed, unfinished, pending } = this.batch.computeTotals().counts;
-    const textContent = this.batch.describeProgress(this.isOutgoing);
+    const textContent = this.describeProgress();
     Object.assign(this.toast, { textContent, hidden: all === 0, className: failed > 0 ? "danger" : "" });
     clearTimeout(this.toastTimer);
     if (failed + unfinished + pending > 0) return;

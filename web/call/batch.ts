@@ -103,7 +103,8 @@ export class Batch {
     return { counts, size, savedBytes };
   }
 
-  describeProgress(isOutgoing: boolean): string {
+  /** `describePause` returns who has paused a file, such as "Paused by the expert", or "". */
+  describeProgress(isOutgoing: boolean, describePause: (id: string) => string = (): string => ""): string {
     const { counts, size, savedBytes } = this.computeTotals();
     const [activity, outcome] = isOutgoing ? ["Sending", "delivered"] : ["Receiving", "received"];
     const bytes = `${formatSize(savedBytes)} of ${formatSize(size)}`;
@@ -114,7 +115,9 @@ export class Batch {
       return [unsent, counts.pending > 0 && `${formatFileCount(counts.pending)} expected`].filter(Boolean).join(", ");
     }
     if (counts.all + counts.pending === 1) {
-      if (counts.unfinished > 0) return `${activity} ${first.name}: ${bytes}`;
+      const pause = describePause(first.id);
+      if (counts.unfinished > 0)
+        return pause ? `${pause}: ${first.name}, ${bytes}` : `${activity} ${first.name}: ${bytes}`;
       return `${first.name} ${first.state === "failed" ? "failed" : `was ${counts.completed ? outcome : "cancelled"}`}.`;
     }
     // The sender may have further files, which only a call page that reaches this one announces.
@@ -122,12 +125,22 @@ export class Batch {
     return [
       `${part}${formatFileCount(counts.all)} ${outcome}`,
       counts.unfinished > 0 ? bytes : counts.completed > 0 && formatSize(size),
+      ...this.describePauses(describePause),
       counts.failed > 0 && `${counts.failed} failed`,
       counts.cancelled > 0 && `${counts.cancelled} cancelled`,
       counts.pending > 0 && `${counts.pending} more expected`,
     ]
       .filter(Boolean)
       .join(", ");
+  }
+
+  private describePauses(describePause: (id: string) => string): string[] {
+    const counts = new Map<string, number>();
+    for (const entry of this.entries.values()) {
+      const pause = isFinished(entry) ? "" : describePause(entry.id).toLowerCase();
+      if (pause) counts.set(pause, (counts.get(pause) ?? 0) + 1);
+    }
+    return [...counts].map(([pause, count]: [string, number]): string => `${count} ${pause}`);
   }
 
   private clearIfOver(now: number): void {

@@ -43,6 +43,16 @@ export async function loadDurableRecord(call: StoredSessionId, name: string): Pr
 export function updateRecord(call: StoredSessionId, name: string, update: (stored: unknown) => unknown): Promise<void> {
   const savedAt = Date.now();
   cacheRecord(call, name, update(loadRecord(call, name)));
+  return updateDurableRecord(call, name, update, savedAt);
+}
+
+/** Writes only the copy in IndexedDB. */
+export function updateDurableRecord(
+  call: StoredSessionId,
+  name: string,
+  update: (stored: unknown) => unknown,
+  savedAt: number = Date.now(),
+): Promise<void> {
   return updateDurableItem(formatKey(call, name), (text: string | undefined): string =>
     formatRecord(update(parseRecord(text)?.value), savedAt),
   );

@@ -4,6 +4,7 @@ import { connect, type Session } from "../src/index.js";
 import * as sdk from "../src/index.js";
 import { sleep } from "../src/loading.js";
 import { restoreBatches } from "./batch-view.js";
+import { settlePageAtEnd } from "./call-end.js";
 import { showCallFiles } from "./call-files-view.js";
 import { deleteExpiredRecords } from "./call-records.js";
 import { ChatLog } from "./chat-log.js";
@@ -26,6 +27,7 @@ import { showNoCall, showStatus } from "./status-view.js";
 import { StoredView } from "./stored-view.js";
 import { announceRefusal, waitUntilOpenedByUser, waitUntilVisible, watchRefusals } from "./tab-takeover.js";
 import { showTracks } from "./tracks-view.js";
+import { TransferLog } from "./transfer-log.js";
 import { TransferView } from "./transfer-view.js";
 import { holdWakeLock } from "./wake-lock.js";
 
@@ -73,17 +75,23 @@ async function startCall(link: Link, storedView: StoredView): Promise<void> {
   const session = await connect({ urls: link.urls, getToken, onLoadProgress: showLoadProgress });
   onRefusal = (): void => void reportRefusedLink(session, link);
   const chatLog = new ChatLog(session);
+  const transferLog = new TransferLog(session);
   // No wait may follow, because the first message listener gets all the messages that have arrived.
-  await Promise.all([restoreBatches(session), chatLog.restoreEntries().catch(console.warn)]);
+  await Promise.all([
+    restoreBatches(session),
+    transferLog.restoreEntries(),
+    chatLog.restoreEntries().catch(console.warn),
+  ]);
   setText("#role", ROLE_NAMES[session.role]);
   watchRefusals(session);
   holdWakeLock(session);
+  settlePageAtEnd(session);
   void showLimitations(session.role);
   showConnection(session);
   showControls(session);
-  storedView.setCurrentCall(session);
+  storedView.setCurrentCall(session, transferLog);
   const photos = new PhotoSharing(session);
-  const devices = showDevices(session, new TransferView(session, storedView, photos));
+  const devices = showDevices(session, new TransferView(session, storedView, photos, transferLog));
   showShutter(session, devices, photos);
   showStatus(session, devices);
   showParticipants(session);

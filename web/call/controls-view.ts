@@ -37,7 +37,7 @@ export function showControls(session: Session): void {
     "#mute": (): Promise<void> => session.setMuted(!session.settings.local.muted),
     "#pause": (): Promise<void> => session.setVideoPaused(!session.settings.local.videoPaused),
     "#leave": async (): Promise<void> => {
-      if (await askQuestion(selectLeaveQuestion(session))) await session.leave();
+      if (await askQuestion(selectLeaveQuestion(session), (): boolean => isInCall(session))) await session.leave();
     },
   };
   for (const [selector, action] of Object.entries(actions))

@@ -17,10 +17,14 @@ export function createFileRow(description: Partial<FileDescription>): HTMLElemen
   const template = findElement("#file-template") as HTMLTemplateElement;
   const row = findElement("li", template.content).cloneNode(true) as HTMLElement;
   setRowName(row, description);
+  row.tabIndex = -1;
   return row;
 }
 
-/** Keeps each button whose text is still in `actions`, so that progress takes neither a click nor the focus from it. */
+/**
+ * Keeps each button whose text is still in `actions`, so that progress takes neither a click nor the focus from it.
+ * The focus of a removed button moves to the first new one, such as Resume after Pause, or else to the row.
+ */
 export function renderFileRow(
   row: HTMLElement,
   summary: string,
@@ -30,11 +34,16 @@ export function renderFileRow(
   setText(".summary", summary, row);
   rowActions.set(row, actions);
   const container = findElement(".actions", row);
+  const hadFocus = container.contains(document.activeElement);
+  let firstNewButton: HTMLElement | undefined;
   for (const button of [...container.children]) if (!(button.textContent in actions)) button.remove();
   for (const [index, text] of Object.keys(actions).entries()) {
     const next = container.children[index] ?? null;
     if (next?.textContent === text) continue;
     const runAction = (): unknown => rowActions.get(row)?.[text]?.();
-    handleClick(container.insertBefore(createElement("button", text), next), runAction, describeError);
+    const button = container.insertBefore(createElement("button", text), next);
+    handleClick(button, runAction, describeError);
+    firstNewButton ??= button;
   }
+  if (hadFocus && !container.contains(document.activeElement)) (firstNewButton ?? row).focus({ preventScroll: true });
 }

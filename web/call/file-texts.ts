@@ -50,12 +50,19 @@ function describeFailure({ failure, outgoing }: Transfer, other: string): string
   return `Failed: ${text ?? `${failure}. ${advice}`}`;
 }
 
-export function describeTransfer({ role, settings }: Session, transfer: Transfer, hasStorage: boolean = false): string {
+/** Returns "" unless one of the users has paused the transfer `id`. */
+export function describePause({ role, settings }: Session, id: string, hasStorage: boolean): string {
+  if (settings.local.pausedTransfers.includes(id)) return "Paused";
+  return settings.remote.pausedTransfers.includes(id)
+    ? `Paused by the ${hasStorage ? "service" : getOtherName(role)}`
+    : "";
+}
+
+export function describeTransfer(session: Session, transfer: Transfer, hasStorage: boolean = false): string {
   const { id, state, size, savedBytes, outgoing } = transfer;
-  const other = hasStorage ? "service" : getOtherName(role);
-  let activity = savedBytes === 0 ? "In the queue" : outgoing ? "Sending" : "Receiving";
-  if (settings.remote.pausedTransfers.includes(id)) activity = `Paused by the ${other}`;
-  if (settings.local.pausedTransfers.includes(id)) activity = "Paused";
+  const other = hasStorage ? "service" : getOtherName(session.role);
+  const activity =
+    describePause(session, id, hasStorage) || (savedBytes === 0 ? "In the queue" : outgoing ? "Sending" : "Receiving");
   const summaries: Record<Transfer["state"], string> = {
     offered: `${activity}: ${formatSize(size)}`,
     active: `${activity}: ${savedBytes > 0 ? `${formatSize(savedBytes)} of ${formatSize(size)} saved` : formatSize(size)}`,

@@ -12,7 +12,19 @@ export function openPanel(): void {
   findElement("#panel").scrollTop = 0;
 }
 
+function closePanel(): void {
+  setPanelOpen(false);
+  findElement("#open-panel").focus();
+}
+
+function handleKey({ key, defaultPrevented }: KeyboardEvent): void {
+  // On a computer the panel is always shown, and has no Close button. A dialog takes the key for itself.
+  const isClosable = findElement("#close-panel").checkVisibility() && !document.querySelector("dialog[open]");
+  if (key === "Escape" && !defaultPrevented && isClosable) closePanel();
+}
+
 export function showPanel(): void {
   findElement("#open-panel").onclick = openPanel;
-  findElement("#close-panel").onclick = (): void => setPanelOpen(false);
+  findElement("#close-panel").onclick = closePanel;
+  addEventListener("keydown", handleKey);
 }

@@ -15,6 +15,7 @@ import { createFileRow, renderFileRow, setRowName } from "./file-row.js";
 import { describeStoredFileError, formatSize } from "./file-texts.js";
 import { askQuestion } from "./question.js";
 import { StoredActions } from "./stored-actions.js";
+import type { TransferLog } from "./transfer-log.js";
 
 /** The least pause between two listings, which limits their cost while a batch of files arrives. */
 const REFRESH_INTERVAL_MS = 500;
@@ -22,6 +23,9 @@ const REFRESH_INTERVAL_MS = 500;
 const SPACE_INTERVAL_MS = 2000;
 const UNREADABLE_RETRY_DELAY_MS = 2000;
 const WITHHELD_TEXT = "Not received: the sender may have cancelled this file. Ask them before you use it. It has";
+const DELETED_TEXT = "Deleted from this browser.";
+const ABSENT_TEXT =
+  "Not in this browser: it was deleted here, or another device received it. Open this page on that device.";
 const UNREADABLE_TEXT = "This device's storage is full. Free some space to see the files kept here.";
 
 /** A browser that denies storage has no estimate. Its quota ignores the disk, so the free space is unknown. */
@@ -46,11 +50,12 @@ function renderUnfinishedFiles(row: HTMLElement, session: StoredSession): void {
 /** Shows the received files in browser storage. It needs no session and no network. */
 export class StoredView {
   /** The rows in the call's own list, by file key. */
-  private readonly adoptedRows = new Map<string, HTMLElement>();
+  private readonly adoptedRows = new Map<string, { row: HTMLElement; transferId: string }>();
   /** The other rows. They are reused, so that a refresh does not interrupt a click. */
   private ownRows = new Map<string, HTMLElement>();
   private readonly actions = new StoredActions((): void => this.scheduleRefresh());
   private currentCall: StoredSessionId | undefined;
+  private currentLog: TransferLog | undefined;
   private isRefreshDue: boolean = false;
   private newestRefresh: Promise<unknown> = Promise.resolve();
 
@@ -65,13 +70,14 @@ export class StoredView {
   }
 
   /** Puts the actions on all received files of `call` above the call's own list. */
-  setCurrentCall(call: StoredSessionId): void {
+  setCurrentCall(call: StoredSessionId, log: TransferLog): void {
     this.currentCall = call;
+    this.currentLog = log;
   }
 
   /** Renders a completed incoming transfer in `row`, and not a second time among the stored files. */
   adoptRow(id: StoredFileId, row: HTMLElement): void {
-    this.adoptedRows.set(formatFileKey(id), row);
+    this.adoptedRows.set(formatFileKey(id), { row, transferId: id.transferId });
     this.scheduleRefresh();
   }
 
@@ -131,8 +137,9 @@ export class StoredView {
       for (const file of files) {
         const key = formatFileKey(file);
         unmatchedRows.delete(key);
+        if (isCurrent) this.currentLog?.markStored(file.transferId);
         const time = new Date(file.receivedAt).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-        const row = this.adoptedRows.get(key) ?? getRow(key, file);
+        const row = this.adoptedRows.get(key)?.row ?? getRow(key, file);
         this.renderReceivedFiles(row, `Received ${time} and verified, ${formatSize(file.size)}.`, [file]);
       }
       for (const file of session.withheldFiles) {
@@ -140,9 +147,13 @@ export class StoredView {
         this.renderReceivedFiles(row, `${WITHHELD_TEXT} ${formatSize(file.size)}.`, [file]);
       }
     }
-    const absence =
-      "Not in this browser: it was deleted here, or another device received it. Open this page on that device.";
-    for (const row of unmatchedRows.values()) renderFileRow(row, absence, {}, describeStoredFileError);
+    for (const { row, transferId } of unmatchedRows.values())
+      renderFileRow(
+        row,
+        this.currentLog?.wasStored(transferId) ? DELETED_TEXT : ABSENT_TEXT,
+        {},
+        describeStoredFileError,
+      );
     for (const [key, row] of this.ownRows) if (!rows.has(key)) row.remove();
     this.ownRows = rows;
     findElement("#stored").hidden = findElement("#stored-files").childElementCount === 0;

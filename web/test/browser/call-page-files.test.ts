@@ -9,11 +9,12 @@ import { waitUntil } from "../support/process.js";
 import { connectSdkPage, findStorageWorker } from "../support/sdk-page.js";
 
 const STORED_SIZE = 100_000_000;
+/** Counts the batch's entries, which unlike those of the transfer log have no direction. */
 const DURABLE_COMPLETIONS_EXPRESSION = `new Promise((resolve) => {
   indexedDB.open("galewright-v1-items").onsuccess = ({ target: { result } }) => {
     result.transaction("items").objectStore("items").getAll().onsuccess = ({ target }) => {
       result.close();
-      resolve(target.result.join().split('"completed"').length - 1);
+      resolve(target.result.filter((record) => !record.includes('"outgoing":')).join().split('"completed"').length - 1);
     };
   };
 })`;

@@ -82,7 +82,7 @@ test("the expert sends, pauses and cancels files, and no awkward file stops a ba
     });
     await field.clickButton("Resume");
     await waitForProgress(field);
-    await expert.clickButton("Cancel");
+    await expert.confirmButton("Cancel");
     for (const page of [field, expert]) {
       await page.waitForTransfer(FILE_NAME, "cancelled");
       await waitUntil(

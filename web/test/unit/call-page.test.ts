@@ -65,3 +65,16 @@ test("an incoming batch counts what its sender has announced, and claims no tota
   batch.setEntry(buildEntry("c", "active"), 180_000);
   assert.equal(batch.describeProgress(false), "Receiving c.jpg: 0 kB of 2.0 MB");
 });
+
+test("a batch's progress says who has paused its unfinished files", (): void => {
+  const batch = new Batch();
+  const describePause = (id: string): string => ({ a: "Paused by the expert", b: "Paused" })[id] ?? "";
+  const setEntry = (id: string, state: BatchEntry["state"]): boolean =>
+    batch.setEntry({ id, name: `${id}.jpg`, size: 2e6, savedBytes: 0, state }, 0);
+  setEntry("a", "active");
+  assert.equal(batch.describeProgress(true, describePause), "Paused by the expert: a.jpg, 0 kB of 2.0 MB");
+  for (const id of ["b", "c"]) setEntry(id, "active");
+  assert.match(batch.describeProgress(true, describePause), /6\.0 MB, 1 paused by the expert, 1 paused$/);
+  setEntry("a", "cancelled");
+  assert.match(batch.describeProgress(true, describePause), /4\.0 MB, 1 paused, 1 cancelled$/);
+});
