@@ -115,6 +115,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Calls where the browser denies storage](denied-storage.md)
 - [Downloads from the call page](call-page-downloads.md)
 - [A remote shutter, and marks on a sharp still](marks-on-stills.md)
+- [An application in the background](background-state.md)
 
 ## Registry and signaling
 
@@ -297,6 +298,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A Chromium that started on a full disk failed its transfers](bug-browser-start-on-full-disk.md)
 - [A running `receive` did not follow a rotation of the authority](bug-ca-file-read-once.md)
 - [The call page's counts, space, messages and mark](bug-call-page-misleads.md)
+- [The call page's pauses, file list, focus and end](bug-call-page-usability.md)
 - [A browser's close overtook a cancellation](bug-cancel-overtaken-by-close.md)
 - [The drain of a stopping relay could be cancelled](bug-cancel-stopping-relay.md)
 - [A browser kept the copy of a file that was cancelled during a read](bug-cancelled-copy-kept.md)
