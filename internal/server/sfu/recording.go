@@ -33,6 +33,9 @@ type callRecording struct {
 	// describedVersion is that of the newest call record in a segment, and describedTracks holds the tracks that have an event.
 	describedVersion uint64
 	describedTracks  map[wire.TrackID]bool
+	// notices belongs to the start with the recording sequence noticeSequence.
+	notices        recorder.Notices
+	noticeSequence uint32
 	// leftAtMs holds the end of the sessions that the registry has ended. No assignment follows that of the last one.
 	leftAtMs map[string]int64
 	// isWriting is true while a write runs. The next may start at retryAt, which is 0 unless the last has failed.
@@ -62,8 +65,16 @@ func (r *callRecording) handleRecordLocked() {
 		r.recorder, r.writerID, r.describedTracks = &recorder.Recorder{}, rand.Text(), map[wire.TrackID]bool{}
 		r.leftAtMs = map[string]int64{}
 	}
-	if r.recorder != nil && !c.record.IsRecording() {
+	if sequence := c.record.GetRecordingSequence(); r.recorder != nil && sequence != r.noticeSequence {
 		r.recorder.InterruptStreams()
+		r.notices.Reset()
+		r.noticeSequence = sequence
+		for _, participant := range c.record.Participants {
+			// An assignment has no leg before its first record, and a call's first assignment has the sequence 1.
+			if participant.IsPresent() && len(c.legs) == 0 && c.sequence > 1 {
+				r.notices.AssumeSent(participant.Id)
+			}
+		}
 	}
 }
 
@@ -132,8 +143,11 @@ func (r *callRecording) addFrameLocked(publisher *leg, frame wire.Frame) {
 }
 
 func (r *callRecording) addSpeechLocked(sender *leg, packet wire.AudioPacket) {
-	if r.isRunningLocked() {
-		r.recorder.AddSpeech(getUnixTime(), identifySender(sender, packet.CapturedAt), packet)
+	if !r.isRunningLocked() {
+		return
+	}
+	if source := identifySender(sender, packet.CapturedAt); r.notices.Precedes(source.ParticipantID, source.ClockOrigin+packet.CapturedAt) {
+		r.recorder.AddSpeech(getUnixTime(), source, packet)
 	}
 }
 
@@ -181,6 +195,9 @@ func (r *callRecording) advanceLocked() {
 	for _, l := range c.listAllLegsLocked() {
 		r.servedAt = now
 		r.sendStatusLocked(now, l)
+		// A device of release cea17701 cannot be told.
+		isSent := l.recordingStatus.sequence == r.noticeSequence || l.state.Instance != 0 && !l.state.Features.Has(wire.FeatureGroupCalls)
+		r.notices.Update(unixNow, l.participant.Id, isSent && l.state.IsConnected)
 	}
 	if r.isWriting || now < r.retryAt {
 		return
