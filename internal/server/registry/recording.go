@@ -12,13 +12,15 @@ import (
 // maxRecordingPeriodCount limits the starts of one call's recording.
 const maxRecordingPeriodCount = 64
 
-// GetRecordingSequence returns the number of starts and stops.
+// GetRecordingSequence returns the number of starts and stops. After a rollback it counts from
+// an even Unix time, so that it exceeds what the lost commits have told the devices.
 func (c *Call) GetRecordingSequence() uint32 {
 	count := len(c.RecordingPeriods)
+	sequence := uint32(c.RestoredAtMs/1000)&^1 + uint32(2*count)
 	if count > 0 && c.RecordingPeriods[count-1].StoppedAtMs == 0 {
-		return uint32(2*count - 1)
+		return sequence - 1
 	}
-	return uint32(2 * count)
+	return sequence
 }
 
 // IsRecording reports whether the recording has been started, and neither it nor the call has ended.

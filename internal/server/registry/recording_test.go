@@ -48,3 +48,19 @@ func TestTechnicianOfARecordedCallMayOfferSegmentsAfterItsEnd(t *testing.T) {
 		require.Nil(t, event.Transfer, "a segment has no events")
 	}
 }
+
+// A device ignores a lower sequence, so it would be recorded without its indicator.
+func TestRecordingSequenceDoesNotGoBackWithARestoreThatLosesAStop(t *testing.T) {
+	f := newCallFixture(t)
+	require.Empty(t, f.setRecording(true))
+	backup := f.takeSnapshot()
+	require.Empty(t, f.setRecording(false))
+	lostSequence := f.GetCall(callID).GetRecordingSequence()
+	require.NoError(t, f.Restore(backup))
+	f.Apply((&registry.Command{MarkRollback: true, TimeMs: 1_800_000_001_000}).Encode())
+	require.True(t, f.GetCall(callID).IsRecording())
+	sent := recording.Status{Sequence: f.GetCall(callID).GetRecordingSequence()}
+	received, err := recording.ParseStatus(sent.Encode())
+	require.NoError(t, err)
+	require.Greater(t, received.Sequence, lostSequence)
+}
