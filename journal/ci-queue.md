@@ -109,7 +109,7 @@ Another model read the first version, and reproduced two faults with a module of
 
 The first version also claimed that a bug is caught as often as on a quiet host. That holds only for a failure that takes no longer than a pass. These limits remain on a contended host:
 
-- A run that hangs, or waits for a timeout, is longer, so it is more often aborted before it prints. An intermittent hang can get up to eight more starts. A failure that always occurs is still reported.
+- A run that hangs, or waits for a timeout, is longer, so it is more often aborted before it prints. An intermittent hang can get up to 16 more starts. A failure that always occurs is still reported.
 - A failed assertion counts as printed only when its test ends, unless the job has `-v` and the assertion is testify's.
 - A bug that needs a pause of half a second is now mostly left to the tests that pause a process themselves.
 - An aborted Go test runs no cleanup, so its temporary files and loop mounts stay. Its processes end with it.

@@ -88,3 +88,17 @@ The questions, which one machine cannot answer because it holds only about 2,000
 3. Does `group-blackout` keep its viewers' pictures when each SFU has a machine of its own? At full size it needs about 1,900 cores, so it runs at a quarter.
 
 Each run has 12 signaling machines of 6 cores, 30 relays of 4, a coordinator, and 74 generators of 8 cores with 7 workers each; the group run has a quarter of the nodes. Seeds start at 601, and were never used before.
+
+### Blackout, seed 601
+
+**Invalid:** five workers on two machines had a p99 lag of up to 57 ms, against the limit of 50. It cost 92 core-hours. The hypervisors took 2 to 72% of the demanded CPU time of each machine, and over 35% of five relays' and one signaling node's.
+
+| Excess freeze of the stalled sessions, s | Sessions | Half | 99% | Last |
+|---|---|---|---|---|
+| In the failed region | 12,000 | 0.23 | 3.75 | 17.6 |
+| In the other regions | 217 | 3.8 | 12.2 | 12.7 |
+| On workers that lagged; on the others | 127; 12,090 | 0.40; 0.23 | 7.7; 5.6 | 9.5; 17.6 |
+
+Every invariant held, the p99 save gap was 8.8 s, and joins took 4.7 s at p99, down from 16 s. The lagging workers do not explain the freezes. The busiest relay machine was about 70% busy while a relay machine lost about 35% to its hypervisor, and between 42 and 48 s
+one relay's allocations rose from 3,600 to 6,600 and fell again, which is what fallbacks to TCP look like. A call of the failed region has one surviving standby, so one starved relay of the nearest twelve decides the 99th percentile. That is an inference:
+the signaling nodes' logs were too large to fetch. The next run gives relays and signaling nodes 8 cores, since the tunnel takes more CPU than the relay does.

@@ -17,7 +17,7 @@ const (
 	minSampleDuration = 20 * time.Second
 	probeDuration     = 5 * time.Second
 	// maxAbortCount bounds the aborts of one job, each of which leaves its temporary files behind.
-	maxAbortCount = 8
+	maxAbortCount = 16
 )
 
 // contentionGate keeps jobs from running while other virtual machines take the host's cores. It is safe for
