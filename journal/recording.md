@@ -59,6 +59,13 @@ listener with one slot, and each speaker also has a track. The cost is that over
 `mediacommon` was already a dependency and derives the MP4 headers of H.264 and AV1, but MP4 has no usual mapping of VP8, and WebM does not allow H.264. So there are two writers.
 `ebml-go`'s block writer needs a seekable output for cues, so its `Marshal` is called for each cluster.
 
+Chromium reported the right duration of all three kinds of file, sought across their changes of size, and played them to the end. No other player was tried.
+
+## Speech from before the notice
+
+The independent check found that an expert whose link was down across a start had 10.7 s of speech recorded before their indicator appeared: the backlog arrives after the outage.
+The SFU now records only speech that was captured after it could tell that device. A successor assumes that everyone present was told, or each failover would lose speech.
+
 ## The recording as a viewer
 
 An SFU pauses the technician while no expert is present, and a further track is sent only to subscribers. Instead of a case in each rule, the recording is one more `Member`.
