@@ -45,3 +45,19 @@ The difference equals one or two seconds of traffic. Waiting for the relay's las
 ## The bitrate limit
 
 It existed: `max-path-mbps` already reached the peers as the path's `max_rate`, but took only whole numbers and was described as a guard. It now takes fractions. Rate control is unchanged.
+
+## Review
+
+A model that did not write the code ran one cluster of three signaling nodes, a relay and an SFU in a network namespace. It began on release cea17701 with connected peers of that release, and was upgraded node by node.
+`galewright dev` could not serve, because it has no tenant keys.
+
+| Question | Result |
+|---|---|
+| Does one tenant reach another's call, sessions, file or recording? | No. 143 requests with the other key, during a recorded call and again after the registry had deleted it, returned nothing of it and changed nothing. They included the whole ID, other letter cases, encoded `../`, searches and cursors |
+| Earlier IDs with two underscores | They keep working, and gain a `tenant`. A key with that name opens them, as documented. The upgrade notes now say so |
+| Do replicas of both releases stay equal? | Yes. cea17701's registry replayed 36,498 random commands of format 4 with events, and had this release's snapshot after each. `TestReplicasAgreeOnUsageAcrossTheUpgradeToFormat5` compares restarted replicas across the change of format |
+| Webhook consumers of cea17701 | Their events only gain fields, and that release's example ignores other types. One that refuses unknown types now fails in every session with subjects, so the upgrade notes name the two types |
+| Usage of a session that spans the upgrade | **Wrong**: 0 joins for two people. Format 4 has no time of a join, so this is a known issue |
+| The limit | **Exceeded**: 3 live calls at a limit of 2. A token for an ended session was not counted, and one from the second of its deletion is not revoked, so its peer created the session again. The request now waits a second and reads the session again. A node whose clock is ahead of the shard leader's leaves a window of that difference |
+
+A tenant's listing visits the rows of all tenants, in bounded steps. Its time in a large cluster was not measured.

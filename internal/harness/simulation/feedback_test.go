@@ -9,7 +9,7 @@ import (
 	"github.com/galewright/galewright/internal/wire"
 )
 
-func TestFieldPeerThatNothingReachableLeavesTheAttemptToTheExpert(t *testing.T) {
+func TestFieldPeerThatReceivesNothingLeavesTheAttemptToTheExpert(t *testing.T) {
 	runSession(t, func(sim *simulator, s *session) {
 		sim.RunFor(joinDuration)
 		field, expert := s.field.getNewestInstance(), s.expert.getNewestInstance()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/signaling"
@@ -64,11 +65,22 @@ func (h *Handler) createLimitedSession(ctx context.Context, id string) error {
 	if h.callLimiter.getLimit(tenant.FindOwner(id)) == 0 {
 		return nil
 	}
-	if _, err := h.config.Node.InspectSession(ctx, id); !errors.Is(err, signaling.ErrSessionNotFound) {
+	if !canTokenCreateSession(ctx, id, h.config.Node.InspectSession) {
 		return nil
 	}
 	return h.callLimiter.createWithinLimit(ctx, id, func() error {
 		_, err := h.config.Node.CreateSession(ctx, id)
 		return err
 	})
+}
+
+// canTokenCreateSession follows the issue of a token for the session id. A deletion revokes only the tokens of
+// earlier seconds, so an ended session must outlast the token's second. The result is false if inspectSession fails otherwise.
+func canTokenCreateSession(ctx context.Context, id string, inspectSession func(context.Context, string) (*signaling.SessionDetail, error)) bool {
+	detail, err := inspectSession(ctx, id)
+	if err == nil && detail.State.HasEnded() {
+		time.Sleep(time.Second)
+		_, err = inspectSession(ctx, id)
+	}
+	return errors.Is(err, signaling.ErrSessionNotFound)
 }
