@@ -259,7 +259,7 @@ All seven changes that were looser without cause are undone. Six of the restored
 the hang was reported after 4.2 s instead of 2.5, because the changes at its keyframes counted as steps of a display. Keyframes no longer count as steps, which
 repairs two. The third shows noise in occasional predicted frames, and is a known issue.
 
-Two later changes have no verdict from another model yet. The simulation's check of muted audio now uses the exact end of a mute: it accepts a packet that starts at the unmute's
+Two later changes have their verdicts [below](#the-last-changes). The simulation's check of muted audio now uses the exact end of a mute: it accepts a packet that starts at the unmute's
 nanosecond, and rejects a mute shorter than a packet, which it missed (0134caa1). Firefox's test of a deletion on a full disk failed 10 of 13 runs after chunks moved to IndexedDB. Its steps are unchanged, and it is
 an expected failure over up to 20 trials.
 
@@ -325,3 +325,21 @@ Another model, which wrote none of these changes, gave these verdicts. "Ran" mar
 | `BenchmarkGroupSFUKill`, `BenchmarkGroupSFUCost` | Waits for a separate standby; replaced | Other workloads, so earlier figures are not comparable |
 | Hung cameras | libvpx at `-cpu-used -8` | As strict, and deterministic. Ran: every even value from -4 to -16 passes, so the value is not selected. The one failure at `8` is not reproduced |
 | The pausing uplink | No longer expected to fail | Stricter, with the same seed and limit of 2.5 s. Ran: five seeds give 1.4-1.9 s, and 1.5-1.9 s without thumbnails. The recorded trace is not covered |
+
+## The last changes
+
+Another model, which wrote none of these changes, read each against release cea17701. The first two tests are newer than that release and their first versions are not in the history, so they are judged against the code and the manual.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestDeferrableHellosFollowTheRestOfTheBacklogInOrder` | At the connection limit, the expected order is that of arrival | As strict: still an exact order and an exact count of units. The promise is **weaker**, and required: with one free unit, urgent handshakes get no priority, because a deferred one would block the listener. A second test requires that it does not. No case has a limit that is reached midway |
+| `operations.test.ts` | After a failure, a late picture counts as moving | Justified for the freeze records, which are defined by gaps, and whose tolerance is unchanged. **Weaker than needed** elsewhere: the wait for fresh video after the rolling restart accepted any age. It requires a picture of at most 1 s again |
+| The simulation's boundary of a mute | A packet that starts at the unmute's nanosecond is allowed | Justified, since it holds no muted sample. Otherwise stricter: cea17701 sampled the setting at each packet's end, and so missed a mute within one packet |
+| The history checker's mute | Exempts an imposed mute from "must be off"; checks heard words | Stricter: cea17701 checked no muted speech. It uses a word's capture time, so only the simulation checks the boundary's packet |
+| Firefox's deletion on a full disk | Expected to fail within 20 trials | **Weaker** than its first form, which had to pass; cea17701 had no such test. That is the rule for an open bug, and it is listed. The steps are the same, and Chromium must pass. In Firefox it also passes if every trial fails. At 3 passes in 13, all 20 pass by chance in under one run of 10^12 |
+| `TestUndeliveredEventsSurviveLeaderFailoverUnchanged` | Accepts `usage` in `session.ended` | As strict: the other fields and the five events are exact, and the bodies must still be equal across the failover |
+| `TestTokenFromBeforeARestoreOpensNoFile` | Its body is shared with a new test | As strict: the same commands and statuses |
+| `TestJobsWaitForAQuietHostWithinOneBudget` | A deadline replaces the budget | As strict: the delays and the end are exact |
+| The fixtures of `call`, `acceptance`, `localcluster`, `catalogtest` and the browser tests | Buckets, recording buffers and webhooks, off unless a test asks; moved helpers | As strict, with the same workloads |
+| The API's and the schemas' tests; renames in `simulation`, `freezes`, `filestore` and `jobqueue` | More operations and types | Stricter, or the same |
+| CI | A job is aborted when the hypervisor pauses it | **Weaker** for intermittent hangs. Two faults are fixed; see [the review](ci-queue.md#review-of-the-aborts) |

@@ -93,7 +93,12 @@ async function runCall(environment: Environment): Promise<void> {
   environment.appendLog("test", "a rolling restart");
   await environment.cluster.restartSignalingNodes();
   await expert.waitForTransfer(FILE_NAME, "completed");
+  const completedAt = Date.now();
   await waitForFreshVideo(expert.page);
+  await waitUntil(
+    "the picture is not late",
+    async (): Promise<boolean> => (await readProbe(expert.page)).lastFreshTime > completedAt,
+  );
   await waitUntilHealthy(call);
   const freezes = await checkFreezeRecords(environment, await listSeenFreezes(expert));
   assert.ok(freezes.some(({ duration_ms }: FreezeRecord): boolean => duration_ms >= OUTAGE_MS));

@@ -9,6 +9,8 @@ export interface Probe {
   /** When pictures were presented whose age was at most maxPictureAgeMs. */
   freshTimes: number[];
   maxPictureAgeMs: number;
+  /** When the newest picture was presented whose age was at most FRESH_AGE_MS, whatever maxPictureAgeMs is. */
+  lastFreshTime: number;
   statuses: { time: number; status: string }[];
   /** When the remote stream carried sound. */
   soundTimes: number[];
@@ -19,6 +21,7 @@ declare global {
 }
 
 const SOUND_THRESHOLD = 0.01;
+const FRESH_AGE_MS = 1000;
 
 function observePictures(video: HTMLVideoElement): void {
   const canvas = createCanvas(320, 1);
@@ -27,7 +30,9 @@ function observePictures(video: HTMLVideoElement): void {
     canvas.drawImage(video, 0, 0, video.videoWidth, video.videoHeight * STAMP_HEIGHT_RATIO * 0.75, 0, 0, width, 1);
     const { data } = canvas.getImageData(0, 0, width, 1);
     const captureTime = decodeTime((position: number): number | undefined => data[4 * Math.floor(position * width)]);
-    if (Date.now() - (captureTime ?? 0) <= probe.maxPictureAgeMs) probe.freshTimes.push(Date.now());
+    const ageMs = Date.now() - (captureTime ?? 0);
+    if (ageMs <= probe.maxPictureAgeMs) probe.freshTimes.push(Date.now());
+    if (ageMs <= FRESH_AGE_MS) probe.lastFreshTime = Date.now();
     video.requestVideoFrameCallback(readPicture);
   };
   video.requestVideoFrameCallback(readPicture);
@@ -73,7 +78,7 @@ function observeCallPage(): void {
 }
 
 if (location.protocol === "http:") {
-  globalThis.probe = { freshTimes: [], maxPictureAgeMs: 1000, statuses: [], soundTimes: [] };
+  globalThis.probe = { freshTimes: [], maxPictureAgeMs: FRESH_AGE_MS, lastFreshTime: 0, statuses: [], soundTimes: [] };
   installFakeDevices();
   addEventListener("DOMContentLoaded", observeCallPage);
 }
