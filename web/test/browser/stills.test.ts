@@ -12,6 +12,8 @@ async function waitForMarks(callPage: CallPage, expected: string[]): Promise<voi
     rows.map(({ textContent }: Element): string => textContent.replace(/, .* from the top/, "")).sort();
   await waitUntil(`the viewer shows the marks [${expected.join()}]`, async (): Promise<boolean> => {
     return isDeepStrictEqual(await callPage.page.$$eval("#photo[open] #photo-marks li", listMarks), expected);
+  }).catch(async (cause: unknown): Promise<never> => {
+    throw new Error(`expected the marks [${expected.join()}] in the page:\n${await callPage.readText()}`, { cause });
   });
 }
 
@@ -25,9 +27,12 @@ async function addMark(callPage: CallPage, tool: string, text: string = ""): Pro
   await keyboard.press("Enter");
 }
 
-async function openRemotePhoto(expert: CallPage): Promise<void> {
+/** Also pauses the video, which would take most of the CPU time of the remaining steps. */
+async function openRemotePhoto(field: CallPage, expert: CallPage): Promise<void> {
   await expert.waitForElement("#request-photo[data-state=ready]");
   await expert.clickButton("Take photo");
+  await field.waitForElement("#thumbnail");
+  await field.clickButton("Pause video");
   await expert.clickButton("View", "#transfers");
   await expert.waitForElement("#photo canvas");
 }
@@ -37,7 +42,7 @@ test("marks on a remote photo outlast an outage and a reload, and the technician
     async (environment: Environment): Promise<void> => {
       const { field, expert } = await startCall(environment);
       await field.page.setViewport(PHONE);
-      await openRemotePhoto(expert);
+      await openRemotePhoto(field, expert);
       await expert.page.click("#photo canvas");
       await waitForMarks(field, ["Arrow by Expert"]);
       // The arrow's shaft and head, in the expert's color, have about 400 pixels.
@@ -77,8 +82,7 @@ test("marks in a group call name their author, reach a late joiner and are store
     async (environment: Environment): Promise<void> => {
       const ana = await joinCall(environment, "field", "calls create survey --topology sfu --field Ana");
       const ben = await joinCall(environment, "expert", "calls add survey Ben");
-      await Promise.all([ana.waitForStatus("healthy"), ben.waitForStatus("healthy")]);
-      await openRemotePhoto(ben);
+      await openRemotePhoto(ana, ben);
       await addMark(ben, "Arrow");
       await waitForMarks(ana, ["Arrow by Ben"]);
       await addMark(ana, "Text", "weld 7");
