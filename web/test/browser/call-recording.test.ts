@@ -15,8 +15,11 @@ import { Environment } from "../support/environment.js";
 import type { Interval } from "../support/network.js";
 import { waitUntil } from "../support/process.js";
 
-/** The buffer gains about two chunks a second. */
-const OUTAGE_CHUNK_COUNT = 10;
+/** A name ends in the kind of its records, the track and the size. Each chunk has one frame or more. */
+const CAMERA_CHUNK_PATTERN = /\.recording-.*-2-0-[0-9a-f]+$/;
+const OUTAGE_CHUNK_COUNT = 8;
+/** The first chunks may hold only frames from before the outage. */
+const MIN_OUTAGE_FRAME_COUNT = OUTAGE_CHUNK_COUNT - 3;
 const PAUSE_DURATION_MS = 1000;
 const STAMP_WIDTH = 8 * CELL_COUNT;
 
@@ -36,8 +39,9 @@ function countFrames(times: (number | null)[], [start, end]: Interval): number {
 
 async function waitForNewChunks(field: CallPage, count: number): Promise<void> {
   const earlier = new Set(await listStoredFiles(field));
+  const isNew = (name: string): boolean => CAMERA_CHUNK_PATTERN.test(name) && !earlier.has(name);
   await waitUntil(`the buffer has ${count} new chunks`, async (): Promise<boolean> => {
-    return (await listStoredFiles(field)).filter((name: string): boolean => !earlier.has(name)).length >= count;
+    return (await listStoredFiles(field)).filter(isNew).length >= count;
   });
 }
 
@@ -95,7 +99,7 @@ test("a colleague gets a call's file, and its recording with the pictures of an 
       await operator.clickButton("Download");
       const times = decodeCaptureTimes(await operator.waitForDownload());
       const summary = `the outage from ${outageStart} and the pause ${pause.join("-")}, in ${times.join()}`;
-      assert.ok(countFrames(times, [outageStart, pause[0]]) >= OUTAGE_CHUNK_COUNT, summary);
+      assert.ok(countFrames(times, [outageStart, pause[0]]) >= MIN_OUTAGE_FRAME_COUNT, summary);
       assert.equal(countFrames(times, pause), 0, summary);
     },
     { sfuCount: 1, hasStorage: true },
