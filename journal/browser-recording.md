@@ -1,0 +1,44 @@
+# The recording's buffer in a browser, and its player in the console
+
+A technician's page must keep what an outage withholds, across a reload. The rules for that are in `internal/peer/backfill`, which
+the Go SDK shares. The browser needed an encoder, a disk and a way to read an upload, within 35 kB of the module's size limit.
+
+## Where the chunks are
+
+| Option | Result |
+|---|---|
+| A database or an OPFS directory of its own | Not built. It would repeat the fence against a second tab, the reserve for a full disk and the deletion at a session's end |
+| A copy of each upload as a transfer's source | Not built. It writes every byte twice, and needs space when the buffer is fullest |
+| Entries of the session's file store, under the transfer ID 0 | Chosen. An upload is a view that concatenates its chunks, so hashing and reading are those of any file. The code that deletes unfinished transfers, also in earlier releases, deletes the chunks |
+
+## The encoder
+
+The live encoder is replaced at each keyframe, which makes that smaller but drops the frames that it holds. The recording has a keyframe
+each second, so its encoder keeps running. It still drops a picture while three are pending, because Chromium's camera stalls when its frames stay open.
+
+All runs had the fake camera at 640×360 and 15 frames/s, and four cores of a machine whose load average was 120 to 300.
+
+| Case | Result |
+|---|---|
+| Chromium, VP8, an outage of 60 s | 893, 894, 899 and 900 of 900 frames. In the last three, logging showed 4 pictures in all that the busy encoder dropped, and stalls of the camera of up to 0.45 s |
+| Firefox, 15 s | 218 of 225 frames |
+| H.264, 8 s | 118 of 120 frames |
+| AV1 requested | Through the SFU the page sent VP8, so the recording's AV1 encoder has never run |
+| The browser is killed after 15 s of outage | The last 0.95 s before the kill is lost |
+| The processor time of the whole browser, direct and then recorded at the SFU | 455 to 608, 512 to 613 and 497 to 582 millicores. Three runs under heavier load added 216 to 334 |
+
+Those heavier runs also listed 0.5 s as `lost` once, and twice the 2 s between the click on Leave and the session's end. Neither cause was established.
+
+## What failed
+
+- The SFU's status was JSON. `encoding/json` was already imported, so I guessed that it was free. The linker had been removing its decoder, and
+  the module grew to 1,601,098 bytes gzipped. With a binary status it has 1,493,690.
+- The browser test waited for ten new chunks of any kind. On an overloaded machine the camera delivered one picture in 16 s, chunks of speech ended the
+  wait, and the test failed in 1 of 21 runs. It now waits for the camera's chunks. Another of those runs never became healthy, at a load average of 220.
+- A notice of two sentences covered the picture on a screen of 320×560.
+
+## The console
+
+A media element cannot send an API key. A key in the URL would reach logs, and a cookie or a signed URL would be a second kind of credential. So the console
+fetches a file into a Blob, and playback starts only after the whole download. The console redraws each second, but a new manifest starts an assembly, so
+it requests one only when the call's state changes or the operator asks.
