@@ -342,4 +342,7 @@ Another model, which wrote none of these changes, read each against release cea1
 | `TestJobsWaitForAQuietHostWithinOneBudget` | A deadline replaces the budget | As strict: the delays and the end are exact |
 | The fixtures of `call`, `acceptance`, `localcluster`, `catalogtest` and the browser tests | Buckets, recording buffers and webhooks, off unless a test asks; moved helpers | As strict, with the same workloads |
 | The API's and the schemas' tests; renames in `simulation`, `freezes`, `filestore` and `jobqueue` | More operations and types | Stricter, or the same |
+| `files.test.ts`, `call-page-files.test.ts` | Confirms a cancellation; counts only the batch's durable outcomes | As strict: they follow the page, and the count is still exactly 30 |
+| `call-recording.test.ts`, new | Waits for 8 of the camera's chunks instead of 10 of any kind, and requires 5 frames of the outage instead of 10 | **Weaker.** The old bound did not follow from its wait, and the new one does. It shows that the outage is filled, not how completely |
+| `stills.test.ts`, new | Pauses the video after the photo, and the group call no longer waits for `healthy` | **A lighter workload**, to save CPU time. The assertions on marks are the same, but neither test now has marks beside running video |
 | CI | A job is aborted when the hypervisor pauses it | **Weaker** for intermittent hangs. Two faults are fixed; see [the review](ci-queue.md#review-of-the-aborts) |
