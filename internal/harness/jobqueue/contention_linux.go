@@ -50,8 +50,16 @@ func (g *contentionGate) runToVerdict(
 		if result != verdictAborted {
 			return result
 		}
+		g.discardSample()
 		g.waitUntilQuiet(ctx, cores)
 	}
+}
+
+// discardSample requires a new quiet sample, because the quiet time before a burst would dilute it.
+func (g *contentionGate) discardSample() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sampleStart, g.isQuiet = g.readTimes(), false
 }
 
 // waitUntilQuiet returns when the newest sample is quiet, or at the deadline. No job may use idleCores.

@@ -57,9 +57,10 @@ func TestOnlyAbortedJobStartsAgain(t *testing.T) {
 		"past the deadline": {2, 1, 0},
 	} {
 		for _, expected := range []verdict{verdictPassed, verdictFailed} {
-			startCount := 0
+			startCount, probeCount := 0, 0
 			gate := contentionGate{
-				deadline: time.Now().Add(test.timeout), isQuiet: true, readTimes: func() coreTimes { return coreTimes{} },
+				deadline: time.Now().Add(test.timeout), isQuiet: true, loadCores: func([]int, time.Duration) { probeCount++ },
+				readTimes: func() coreTimes { return coreTimes{busy: time.Duration(probeCount) * minSampleDuration} },
 				waitForPause: func(ctx context.Context, _ []int) bool {
 					return ctx.Err() == nil && startCount <= test.pauseCount
 				},
@@ -72,6 +73,7 @@ func TestOnlyAbortedJobStartsAgain(t *testing.T) {
 			})
 			assert.Equal(t, expected, result, name)
 			assert.Equal(t, test.expectedStartCount, startCount, name)
+			assert.Equal(t, startCount-1, probeCount, name)
 		}
 	}
 }
