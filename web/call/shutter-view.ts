@@ -7,6 +7,7 @@ import { findElement, handleClick, setText, showError } from "./dom.js";
 import { findSenderName } from "./participants-view.js";
 import type { PhotoSharing } from "./photo-sharing.js";
 import { describeActionError, hasSfu, isInCall } from "./status-texts.js";
+import { waitUntilVisible } from "./tab-takeover.js";
 
 const RECORD_NAME = "shutter-disabled";
 /** How long the technician is told of a photo, and the expert of a refusal. */
@@ -29,7 +30,11 @@ function showNotice(text: string): void {
   setText("p", text, notice);
   notice.hidden = text === "";
   clearTimeout(noticeTimer);
-  noticeTimer = setTimeout((): void => void (notice.hidden = true), NOTICE_DURATION_MS);
+  // A technician whose page is in the background must still learn of the photo.
+  void waitUntilVisible().then((): void => {
+    clearTimeout(noticeTimer);
+    noticeTimer = setTimeout((): void => void (notice.hidden = true), NOTICE_DURATION_MS);
+  });
 }
 
 export async function takePhoto(devices: Devices): Promise<File> {
