@@ -149,6 +149,14 @@ All of those passed in two later full runs, except the three of the acceptance t
 
 A test of hung cameras failed once with libvpx at `-cpu-used 8`, which adapts the encoder's speed to the elapsed time. `-8` fixes that speed.
 
+## A recording's sound seemed to lead its picture
+
+`recording.test.ts` failed in Chromium in 6 of 10 runs with three or four at once on three or four cores: the sound led by 1.05 to 1.75 s. A starved audio clock loses time, and
+the MP4 file had that right: both streams ended within 0.06 s, with gaps of up to 0.24 s between audio packets. The test placed pictures by their timestamps, but concatenated the samples.
+It now decodes both by their timestamps, with unchanged limits, and passed 8 of 8 with four at once on three cores, with offsets of at most 0.35 s. A player that ignores the gaps would drift in the same way.
+
+The Firefox case failed in 1 of 6 such runs for another cause, which remains: the call's picture really was late for several seconds, so the recording rightly marked it.
+
 ## A newcomer's chat without names
 
 "three people share a call" failed once in CI, and in 4 of 40 repetitions: the third person had both messages, but no senders. Each leg delivers a roster and then the chat so far, and the device dropped the roster of a leg that was not current, but not its

@@ -38,3 +38,8 @@ The cost is that any participant repeats any record, so the transport's sender c
 
 The first viewer opened on the technician's phone without saying why, so its title now names who shows the photo. "Turn off" beside "took a photo with your camera" read as turning off
 the camera. The keyboard's ring appeared after typing a text with the mouse, and looked like a mark. In landscape, live video showed between the viewer and a notice.
+
+## A test that video starved
+
+With four runs at once on four shared cores, the group test failed 3 times in 20: the late joiner's viewer had no marks after 60 s. At a similar load, a photo of 4 kB took 20 to 30 s from the
+capture to the expert, and no status stayed healthy. That is the probable cause; the failed runs did not record the page's state. Both tests now pause the video once the photo is taken, and print the page on a timeout.

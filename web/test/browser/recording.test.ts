@@ -40,7 +40,9 @@ function decodeTrack(path: string, options: string): Buffer {
 }
 
 function listToneBlocks(path: string, role: Role): boolean[] {
-  const filter = `bandpass=f=${FREQUENCIES[role]}:width_type=q:w=10`;
+  // A starved audio clock leaves gaps between packets. Like the pictures, the samples must keep their timestamps.
+  const alignment = "asetpts=PTS-STARTPTS,aresample=async=1";
+  const filter = `${alignment},bandpass=f=${FREQUENCIES[role]}:width_type=q:w=10`;
   const samples = new Uint8Array(decodeTrack(path, `-af ${filter} -ac 1 -ar ${SAMPLE_RATE} -f s16le`));
   const levels = computeLevels(new Int16Array(samples.buffer), SAMPLE_RATE / BLOCK_RATE);
   return levels.map((level: number): boolean => level > 0.05);
