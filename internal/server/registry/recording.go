@@ -36,6 +36,20 @@ func (s *Session) isSegment(transfer *wire.Transfer) bool {
 	return s.isUpload(transfer) && transfer.File.GetMimeType() == recording.MIMEType
 }
 
+// enforceSegmentRules fails created if it is a segment that no assembly would use. It would complete, and be listed nowhere.
+func (m *mutation) enforceSegmentRules(created *wire.Transfer) {
+	if !m.session.isSegment(created) || created.State.IsTerminal() {
+		return
+	}
+	// A restore may have lost the start of the recording.
+	call := m.registry.calls[m.session.CallId]
+	if created.Sender != wire.Role_FIELD || len(call.GetRecordingPeriods()) == 0 && call.GetRestoredAtMs() == 0 {
+		m.failTransfer(created, "the MIME type "+recording.MIMEType+" is reserved for the technician's device in a recorded call")
+	} else if created.File.GetSize() > recording.MaxSegmentSize {
+		m.failTransfer(created, fmt.Sprintf("the segment has %d bytes, and exceeds the limit of %d MiB", created.File.GetSize(), recording.MaxSegmentSize>>20))
+	}
+}
+
 // setRecording modifies c.
 func (c *Call) setRecording(isRecording bool, timeMs int64) error {
 	switch count := len(c.RecordingPeriods); {

@@ -64,3 +64,33 @@ func TestRecordingSequenceDoesNotGoBackWithARestoreThatLosesAStop(t *testing.T) 
 	require.NoError(t, err)
 	require.Greater(t, received.Sequence, lostSequence)
 }
+
+func TestOfferOfASegmentThatNoRecordingWouldUseFails(t *testing.T) {
+	f := newCallFixture(t)
+	for id, role := range map[string]wire.Role{"ana": field, "ben": expert} {
+		f.joinWithLegs("leg-"+id, role, 1, 0)
+		f.joinLeg(id, role.Other(), 2)
+	}
+	var transferID uint64
+	offerSegment := func(sessionID string, role wire.Role, size uint64) (failure string) {
+		transferID++
+		offer := registrytest.NewOffer(transferID)
+		offer.Offer.MimeType, offer.Offer.Size = recording.MIMEType, size
+		for _, request := range []*wire.Request{registrytest.NewJoin(), registrytest.NewChanges(offer)} {
+			request.Epoch = f.GetSession(sessionID).GetGrant().GetEpoch()
+			f.applyAtTime(&registry.Command{SessionId: sessionID, Request: &registry.PeerRequest{Role: role, InstanceId: 1, Request: request, Admitted: true}})
+		}
+		return f.FindTransfer(f.GetSession(sessionID), transferID).Failure
+	}
+	require.Contains(t, offerSegment("leg-ana", field, 1), "reserved")
+	backup := f.takeSnapshot()
+	require.Empty(t, f.setRecording(true))
+	require.Empty(t, f.setRecording(false))
+	require.Empty(t, offerSegment("leg-ana", field, recording.MaxSegmentSize))
+	require.Contains(t, offerSegment("leg-ana", field, recording.MaxSegmentSize+1), "limit of 16 MiB")
+	require.Contains(t, offerSegment("leg-ben", expert, 1), "reserved")
+
+	require.NoError(t, f.Restore(backup))
+	f.Apply((&registry.Command{MarkRollback: true, TimeMs: 1_800_000_001_000}).Encode())
+	require.Empty(t, offerSegment("leg-ana", field, 1), "the restore has lost the start")
+}

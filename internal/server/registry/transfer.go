@@ -32,6 +32,7 @@ func (m *mutation) changeTransfers(command *PeerRequest, changes []*wire.Transfe
 			unfinishedCount, unfinishedSize = unfinishedCount+1, unfinishedSize+change.Offer.SizeVT()
 			m.enforceSenderLimits(transfer, unfinishedCount, unfinishedSize)
 			m.enforceUploadQuota(transfer)
+			m.enforceSegmentRules(transfer)
 		}
 		switch {
 		case transfer == nil || transfer.State.IsTerminal():
