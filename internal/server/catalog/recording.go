@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,13 +23,15 @@ const (
 	liveDirectory      = recordingDirectory + "live/"
 	uploadedDirectory  = recordingDirectory + "uploaded/"
 	outputDirectory    = recordingDirectory + "output/"
+	// deletedWriterDirectory has a tombstone for each writer of a deleted recording. It hides the segments that the writer stores later.
+	deletedWriterDirectory = internalPrefix + "deleted-writers/"
 )
 
 // kindSegment is the [Entry.Kind] of a segment that a device has uploaded. Such an entry is in uploadedDirectory.
 const kindSegment = "recording_segment"
 
 // assemblyVersion is part of each revision. It must rise when the same segments give other bytes.
-const assemblyVersion = 1
+const assemblyVersion = 2
 
 // AddLiveSegment stores the segment with number of one writer, who stores them in order from 0. It is safe to repeat.
 func (c *Catalog) AddLiveSegment(ctx context.Context, call CallKey, writerID string, number int, content []byte) error {
@@ -38,6 +41,21 @@ func (c *Catalog) AddLiveSegment(ctx context.Context, call CallKey, writerID str
 		}
 	}
 	return c.createOnce(ctx, fmt.Sprintf("%s%s%s/%09d", call.formatPrefix(), liveDirectory, writerID, number), content)
+}
+
+// formatWriterTombstone returns "" unless key is that of a live segment.
+func formatWriterTombstone(key string) string {
+	call, rest, _ := parseCallKey(strings.TrimPrefix(key, callsPrefix))
+	if name, isLive := strings.CutPrefix(rest, liveDirectory); isLive {
+		return call.formatPrefix() + deletedWriterDirectory + path.Dir(name)
+	}
+	return ""
+}
+
+// hasWriterTombstone reports whether key is that of a live segment that was stored after the deletion of its recording.
+func hasWriterTombstone(sortedKeys []string, key string) bool {
+	_, isFound := slices.BinarySearch(sortedKeys, formatWriterTombstone(key))
+	return isFound
 }
 
 // Segment locates a segment of a recording.
@@ -74,6 +92,7 @@ func (c *Catalog) ListRecording(ctx context.Context, call CallKey) (*RecordingLi
 		return nil, err
 	}
 	keys, selected := slices.Sorted(maps.Keys(sizes)), CallKey{ID: call.ID}
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return hasWriterTombstone(keys, key) })
 	for _, key := range keys {
 		owner, rest, err := parseCallKey(key[len(callsPrefix):])
 		if err == nil && strings.HasPrefix(rest, liveDirectory) && (call.CreatedAtMs == 0 || owner == call) {
@@ -129,7 +148,7 @@ func (c *Catalog) ReadSegment(ctx context.Context, segment *Segment) ([]byte, er
 func (c *Catalog) DeleteRecordings(ctx context.Context, callID string) (callCount int, err error) {
 	keys, err := c.listKeys(ctx, callsPrefix+callID+"/")
 	var uploadedKeys []string
-	calls := map[CallKey]bool{}
+	calls, tombstones := map[CallKey]bool{}, map[string]bool{}
 	keys = slices.DeleteFunc(keys, func(key string) bool {
 		call, rest, _ := parseCallKey(key[len(callsPrefix):])
 		if strings.HasPrefix(rest, uploadedDirectory) {
@@ -137,7 +156,7 @@ func (c *Catalog) DeleteRecordings(ctx context.Context, callID string) (callCoun
 		}
 		isRecording := strings.HasPrefix(rest, recordingDirectory)
 		if isRecording {
-			calls[call] = true
+			calls[call], tombstones[formatWriterTombstone(key)] = true, true
 		}
 		return !isRecording
 	})
@@ -152,6 +171,12 @@ func (c *Catalog) DeleteRecordings(ctx context.Context, callID string) (callCoun
 	}
 	if err == nil {
 		err = c.bucket.DeleteObjects(ctx, keys)
+	}
+	// A full bucket has space for the tombstones only afterwards.
+	for key := range tombstones {
+		if err == nil && key != "" {
+			err = c.createOnce(ctx, key, []byte("deleted"))
+		}
 	}
 	return len(calls), err
 }

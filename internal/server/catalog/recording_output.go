@@ -81,13 +81,12 @@ func (c *Catalog) AddManifest(ctx context.Context, listing *RecordingListing, ma
 	if err != nil {
 		return err
 	}
+	if err := c.DeleteOrphanedOutput(ctx, listing); err != nil {
+		return err
+	}
 	keys, err := c.listKeys(ctx, revision.Call.formatPrefix()+outputDirectory)
 	if err != nil {
 		return err
-	}
-	if _, err := c.bucket.GetObjectSize(ctx, listing.live[0].key); errors.Is(err, fs.ErrNotExist) {
-		// The recording has been deleted during its assembly.
-		return errors.Join(err, c.bucket.DeleteObjects(ctx, keys))
 	}
 	var oldestKept string
 	for _, key := range keys {
@@ -96,6 +95,15 @@ func (c *Catalog) AddManifest(ctx context.Context, listing *RecordingListing, ma
 		}
 	}
 	return c.bucket.DeleteObjects(ctx, slices.DeleteFunc(keys, func(key string) bool { return key >= oldestKept }))
+}
+
+// DeleteOrphanedOutput follows an assembly of listing. If the recording has been deleted meanwhile, it deletes the output and fails with [fs.ErrNotExist].
+func (c *Catalog) DeleteOrphanedOutput(ctx context.Context, listing *RecordingListing) error {
+	if _, err := c.bucket.GetObjectSize(ctx, listing.live[0].key); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	keys, err := c.listKeys(ctx, listing.Revision.Call.formatPrefix()+outputDirectory)
+	return errors.Join(fs.ErrNotExist, err, c.bucket.DeleteObjects(ctx, keys))
 }
 
 // ReadManifest fails with [fs.ErrNotExist] unless revision is complete.

@@ -76,14 +76,14 @@ func (c *Catalog) sweepMarkers(ctx context.Context, sweep Sweep, prefix string, 
 	return lastErr
 }
 
-// closeCall deletes what no SFU can continue, and what a replaced one has written after a file's deletion.
+// closeCall deletes what no SFU can continue, and what one has written after the deletion of a file or of the recording.
 func (c *Catalog) closeCall(ctx context.Context, call CallKey, now time.Time) error {
 	keys, err := c.listKeys(ctx, call.formatPrefix())
 	if err != nil {
 		return err
 	}
 	garbage := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-		return !strings.HasPrefix(key, call.formatPrefix()+internalPrefix)
+		return !strings.HasPrefix(key, call.formatPrefix()+internalPrefix) && !hasWriterTombstone(keys, key)
 	})
 	for _, key := range keys {
 		if file, isTombstone := parseFileKey(key, tombstoneSuffix); isTombstone {

@@ -90,7 +90,7 @@ func (a *assemblies) runAssembly(stored *catalog.Catalog, listing *catalog.Recor
 	defer a.slots.Release(1)
 	manifest, err := assembly.Assemble(a.ctx, stored, listing)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, stored.DeleteOrphanedOutput(a.ctx, listing))
 	}
 	return manifest, stored.AddManifest(a.ctx, listing, manifest)
 }
