@@ -90,23 +90,30 @@ func ParseSegment(segment []byte) (records []Record, err error) {
 	if len(segment) < len(Magic) || string(segment[:len(Magic)]) != Magic {
 		return nil, fmt.Errorf("%w: it does not begin with %q", ErrInvalidSegment, Magic)
 	}
-	for rest := segment[len(Magic):]; len(rest) > 0; {
-		// The concatenation of segments is a segment.
-		if next, hasMagic := bytes.CutPrefix(rest, []byte(Magic)); hasMagic {
-			rest = next
-			continue
-		}
-		if len(rest) < RecordHeaderSize || uint64(binary.BigEndian.Uint32(rest[15:])) > uint64(len(rest)-RecordHeaderSize) {
-			return records, fmt.Errorf("%w: record %d is truncated", ErrInvalidSegment, len(records))
-		}
-		end := RecordHeaderSize + int(binary.BigEndian.Uint32(rest[15:]))
-		records = append(records, Record{
-			Kind: Kind(rest[0]), Flags: Flags(rest[1]), Codec: wire.Codec(rest[2]), Track: wire.TrackID(binary.BigEndian.Uint32(rest[3:])),
-			Time: decodeTime(rest[7:]), Payload: rest[RecordHeaderSize:end:end],
-		})
-		rest = rest[end:]
+	record, rest, isValid := CutRecord(segment)
+	for ; isValid; record, rest, isValid = CutRecord(rest) {
+		records = append(records, record)
+	}
+	if len(rest) > 0 {
+		return records, fmt.Errorf("%w: record %d is truncated", ErrInvalidSegment, len(records))
 	}
 	return records, nil
+}
+
+// CutRecord returns the first record of a segment, or of an earlier result's rest. isValid is false at the end, and for a truncated record, which is then rest.
+func CutRecord(encoded []byte) (record Record, rest []byte, isValid bool) {
+	// The concatenation of segments is a segment.
+	for rest = encoded; bytes.HasPrefix(rest, []byte(Magic)); {
+		rest = rest[len(Magic):]
+	}
+	if len(rest) < RecordHeaderSize || uint64(binary.BigEndian.Uint32(rest[15:])) > uint64(len(rest)-RecordHeaderSize) {
+		return record, rest, false
+	}
+	end := RecordHeaderSize + int(binary.BigEndian.Uint32(rest[15:]))
+	return Record{
+		Kind: Kind(rest[0]), Flags: Flags(rest[1]), Codec: wire.Codec(rest[2]), Track: wire.TrackID(binary.BigEndian.Uint32(rest[3:])),
+		Time: decodeTime(rest[7:]), Payload: rest[RecordHeaderSize:end:end],
+	}, rest[end:], true
 }
 
 func decodeTime(encoded []byte) time.Duration {

@@ -1,6 +1,7 @@
 package assembly
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -21,6 +22,9 @@ const (
 	maxElementCountPerSegment = 4096
 	maxTrackCount             = 256
 )
+
+// maxUploadedFrameGap exceeds the time without a frame after which a device continues with a keyframe. A longer gap in an upload must not count as covered.
+const maxUploadedFrameGap = 6 * time.Second
 
 // index is the result of one pass over the segments. It has no payload, and about one element for each segment and keyframe.
 type index struct {
@@ -54,13 +58,13 @@ type chainKey struct {
 	track wire.TrackID
 }
 
-// piece selects the records of one stream in one segment, from the index first to last.
+// piece selects the records of one stream in one segment, between two byte offsets.
 type piece struct {
 	span
-	segment     *catalog.Segment
-	first, last int
-	kind        recording.Kind
-	track       wire.TrackID
+	segment                *catalog.Segment
+	startOffset, endOffset int
+	kind                   recording.Kind
+	track                  wire.TrackID
 	// source is as stored, and origin replaces its ClockOrigin.
 	source recording.Source
 	origin time.Duration
@@ -79,24 +83,28 @@ type run struct {
 
 func (r *run) isFilled() bool { return r.pieces[0].segment.IsUploaded() }
 
-// sourcedRecord is a record with the source that applies to it, and its index in the segment.
+// sourcedRecord is a record with the source that applies to it, and the offsets of its bytes.
 type sourcedRecord struct {
 	recording.Record
-	source recording.Source
-	index  int
+	source                 recording.Source
+	startOffset, endOffset int
 }
 
-// iterateRecords yields what precedes the first fault of a segment.
-func iterateRecords(segment *catalog.Segment, content []byte) iter.Seq[sourcedRecord] {
+// iterateRecords yields what precedes the first fault of content, which is a part of segment. current is the source at its start, or nil.
+func iterateRecords(segment *catalog.Segment, content []byte, current *recording.Source) iter.Seq[sourcedRecord] {
 	return func(yield func(sourcedRecord) bool) {
-		records, _ := recording.ParseSegment(content)
-		var current *recording.Source
-		for recordIndex, record := range records {
+		for offset := 0; ; {
+			record, rest, isValid := recording.CutRecord(content[offset:])
+			if !isValid {
+				return
+			}
+			offset = len(content) - len(rest)
 			if source, isSource := recording.ParseSource(record); isSource {
-				if current = &source; segment.IsUploaded() {
+				if segment.IsUploaded() {
 					source.ParticipantID = segment.SenderID
 				}
-			} else if current != nil && !yield(sourcedRecord{record, *current, recordIndex}) {
+				current = new(source)
+			} else if current != nil && !yield(sourcedRecord{record, *current, offset - recording.RecordHeaderSize - len(record.Payload), offset}) {
 				return
 			}
 		}
@@ -118,7 +126,9 @@ func buildIndex(ctx context.Context, store Store, segments []*catalog.Segment) (
 		if segmentIndex == 0 || !segment.Follows(segments[segmentIndex-1]) {
 			clear(x.chains)
 		}
-		x.addSegment(segment, content)
+		if bytes.HasPrefix(content, []byte(recording.Magic)) {
+			x.addSegment(segment, content)
+		}
 	}
 	return x, nil
 }
@@ -127,7 +137,7 @@ func (x *index) addSegment(segment *catalog.Segment, content []byte) {
 	// openSpeech holds the index in x.speech of each source's piece.
 	openSpeech := map[recording.Source]int{}
 	elementLimit := min(x.elementCount+maxElementCountPerSegment, maxElementCount)
-	for record := range iterateRecords(segment, content) {
+	for record := range iterateRecords(segment, content, nil) {
 		if record.Kind != recording.KindEvent && x.elementCount >= elementLimit {
 			x.isTruncated = true
 			clear(x.chains)
@@ -135,7 +145,7 @@ func (x *index) addSegment(segment *catalog.Segment, content []byte) {
 		}
 		origin := x.resolveOrigin(record.source, segment.IsUploaded())
 		instant := origin + record.Time
-		single := piece{span{instant, instant}, segment, record.index, record.index, record.Kind, record.Track, record.source, origin}
+		single := piece{span{instant, instant}, segment, record.startOffset, record.endOffset, record.Kind, record.Track, record.source, origin}
 		isAllowed := !segment.IsUploaded() || x.events.allowsUpload(segment, record.Kind, instant)
 		switch record.Kind {
 		case recording.KindFrame:
@@ -164,9 +174,10 @@ func (x *index) addSegment(segment *catalog.Segment, content []byte) {
 
 // extend adds next, which has one record, if it continues p. A piece is short, so that few are in memory at once.
 func (p *piece) extend(next piece) bool {
-	isNext := next.segment == p.segment && next.source == p.source && next.start >= p.start && next.end-p.start <= maxPieceDuration
+	isNext := next.segment == p.segment && next.source == p.source && next.start >= p.start && next.end-p.start <= maxPieceDuration &&
+		next.endOffset-p.startOffset <= maxPieceSize
 	if isNext {
-		p.last, p.end = next.last, max(p.end, next.end)
+		p.endOffset, p.end = next.endOffset, max(p.end, next.end)
 	}
 	return isNext
 }
@@ -201,7 +212,7 @@ func (x *index) addFrame(record recording.Record, single piece, isAllowed bool) 
 	if record.Track != wire.CameraTrack {
 		track.publisher = chain.participantID
 	}
-	if x.runs[track] == nil && len(x.runs) >= maxTrackCount {
+	if record.Track != wire.CameraTrack && x.runs[track] == nil && len(x.runs) >= maxTrackCount {
 		x.isTruncated = true
 		return
 	}
@@ -211,7 +222,7 @@ func (x *index) addFrame(record recording.Record, single piece, isAllowed bool) 
 		delete(x.chains, chain)
 		return
 	}
-	followsGap := record.Flags&recording.FlagFollowsGap != 0
+	followsGap := record.Flags&recording.FlagFollowsGap != 0 || single.segment.IsUploaded() && current != nil && single.start-current.end > maxUploadedFrameGap
 	// An SFU states each gap. A device's segment may skip a pause between two keyframes.
 	if current != nil && !followsGap && (!isKeyframe || !single.segment.IsUploaded()) {
 		current.coveredUntil = max(current.coveredUntil, single.start)

@@ -15,6 +15,8 @@ import (
 
 const (
 	maxPieceDuration = 2 * time.Second
+	// maxPieceSize bounds the bytes that are parsed for a piece of several records, with those of other streams between them.
+	maxPieceSize = 512 << 10
 	// maxPendingSize bounds the records that wait for earlier ones. Only a device that repeats its uploads many times reaches it.
 	maxPendingSize = 64 << 20
 	// lastFrameDuration ends a file whose last sample is a frame.
@@ -80,8 +82,8 @@ func newMediaFile(plan filePlan, speech []piece) *mediaFile {
 
 // listRecords returns copies of the records that p selects, so that they do not hold content in memory.
 func (p *clippedPiece) listRecords(content []byte) (records []timedRecord) {
-	for record := range iterateRecords(p.segment, content) {
-		isSelected := record.Kind == p.kind && record.Track == p.track && record.source == p.source && record.index >= p.first && record.index <= p.last
+	for record := range iterateRecords(p.segment, content[p.startOffset:p.endOffset], &p.source) {
+		isSelected := record.Kind == p.kind && record.Track == p.track && record.source == p.source
 		if record.Time += p.origin; isSelected && p.window.contains(record.Time) {
 			record.Payload = bytes.Clone(record.Payload)
 			records = append(records, timedRecord{record.Record, p.source.ParticipantID})
@@ -97,10 +99,13 @@ func (f *mediaFile) readKeyframe(ctx context.Context, store Store) (keyframe wir
 		return keyframe, nil
 	}
 	content, err := store.ReadSegment(ctx, f.pieces[first].segment)
+	if err != nil {
+		return keyframe, err
+	}
 	if records := f.pieces[first].listRecords(content); len(records) > 0 {
 		keyframe = wire.Frame{FrameHeader: wire.FrameHeader{Keyframe: true, Codec: records[0].Codec}, Payload: records[0].Payload}
 	}
-	return keyframe, err
+	return keyframe, nil
 }
 
 // mergeRecords passes the records of all pieces to handle, in the order of their times.
@@ -110,8 +115,7 @@ func (f *mediaFile) mergeRecords(ctx context.Context, store Store, handle func(t
 		sequence[pieceIndex] = f.pieces[pieceIndex].segment
 	}
 	reader := newSegmentReader(ctx, store, sequence)
-	var pending []timedRecord
-	var pendingSize int
+	var pending recordQueue
 	var frameAt time.Duration
 	for pieceIndex := range f.pieces {
 		content, err := reader.readSegment(pieceIndex)
@@ -124,18 +128,16 @@ func (f *mediaFile) mergeRecords(ctx context.Context, store Store, handle func(t
 				frameAt = max(record.Time, frameAt+time.Millisecond, f.start)
 				record.Time = frameAt
 			}
-			pending, pendingSize = append(pending, record), pendingSize+recording.RecordHeaderSize+len(record.Payload)
+			pending.pushRecord(record)
 		}
-		slices.SortStableFunc(pending, func(a, b timedRecord) int { return cmp.Compare(a.Time, b.Time) })
 		nextStart := never
 		if pieceIndex+1 < len(f.pieces) {
 			nextStart = f.pieces[pieceIndex+1].start
 		}
-		for ; len(pending) > 0 && (pending[0].Time < nextStart || pendingSize > maxPendingSize); pending = pending[1:] {
-			if err := handle(pending[0]); err != nil {
+		for pending.getEarliestTime() < nextStart || pending.size > maxPendingSize {
+			if err := handle(pending.popRecord()); err != nil {
 				return err
 			}
-			pendingSize -= recording.RecordHeaderSize + len(pending[0].Payload)
 		}
 	}
 	return nil
