@@ -70,3 +70,22 @@ The SFU now records only speech that was captured after it could tell that devic
 
 An SFU pauses the technician while no expert is present, and a further track is sent only to subscribers. Instead of a case in each rule, the recording is one more `Member`.
 Its picture counts as fresh only when no expert is present. Otherwise it would make the technician `healthy` while the expert sees nothing.
+
+## What a review broke
+
+A model that had not written the code reviewed it. Each fault had a failing test first.
+
+| Input | Fault | Fix |
+|---|---|---|
+| The reserved MIME type from an expert, in a call without a recording, or above 16 MiB | The transfer was accepted, although no list or assembly would have the file | The registry fails the offer |
+| A deletion during an assembly of several files | The assembly failed, and left its first file | A failed assembly checks for the deletion too |
+| A slow SFU's segment after a deletion | The recording returned | A tombstone for each writer. One for the call would hide what is recorded after a restore. A writer with no segment at the deletion gets none |
+| An upload of 600,000 tiny packets in 2,000 overlapping pieces | The assembly had not ended after 30 s. Each piece parsed the whole segment, and sorted all waiting packets | Pieces have byte offsets, and the packets wait in a heap |
+| An upload of two frames, 9.5 s apart | It counted as one run, and replaced the 90 live frames between them | A gap of over 6 s ends an uploaded run |
+| 256 tracks before the camera's first frame | The camera was `lost` | The limit does not apply to the camera |
+
+After these fixes, 64,811 assemblies of randomly damaged uploads in the three codecs gave no error and no panic.
+With real processes and SeaweedFS, once, the file had each of the 469 pictures around a kill and restart of the storage exactly once.
+
+An outage of 10 s after a stop or the experts' pause leaves 150 pictures in the uploaded segments, and a satellite link leaves 5 or 6 without an outage. No live segment had any.
+The device is told that the recording has stopped, and not when. The SFU that receives an upload lacks the pauses that its predecessors saw. So either filter needs a new message or state, and neither was built.
