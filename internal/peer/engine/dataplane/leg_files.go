@@ -14,6 +14,8 @@ const (
 	fullVideoShare    = 0.85
 	// maxFileCredit is the unused time that limited files may send at once.
 	maxFileCredit = 20 * time.Millisecond
+	// backgroundHoldTime is for how long the link must not have limited the video before background transfers move.
+	backgroundHoldTime = 3 * time.Second
 )
 
 // legFiles divides one uplink between a device's files and its video while they use different legs of a call. Each
@@ -24,6 +26,8 @@ type legFiles struct {
 	bucket  bandwidth.Bucket
 	// hasUrgentFileElsewhere is true while another leg sends an urgent file.
 	hasUrgentFileElsewhere bool
+	// backgroundHeldUntil stops the segments of background transfers, also with a single leg.
+	backgroundHeldUntil time.Duration
 }
 
 // ShareUplink makes the files of p and the video of media divide their rate as those of one plane do. media may be p.
@@ -35,6 +39,15 @@ func (p *Plane) ShareUplink(now time.Duration, media *Plane) {
 	if p.legFiles.maxRate = 0; isSharing && !sender.HasUrgentChunk() {
 		p.legFiles.maxRate = media.findFileRateBesideVideo(now)
 	}
+	if sender.HasBackgroundChunk() && media.limitsVideo(now) {
+		p.legFiles.backgroundHeldUntil = now + backgroundHoldTime
+	}
+}
+
+// limitsVideo reports whether the link is down, or carries less video than the tracks could send.
+func (p *Plane) limitsVideo(now time.Duration) bool {
+	hasVideo := now-p.tracks.getMain().plannedAt < backgroundHoldTime
+	return !p.canSend() || hasVideo && p.routes.GetVideoRate()*videoShare < p.tracks.sumMaxBitrates() || p.findFileRateBesideVideo(now) != 0
 }
 
 // findFileRateBesideVideo inverts the division of planFrame. It returns 0 unless the link limits the video.
@@ -55,9 +68,12 @@ func (p *Plane) findFileRateBesideVideo(now time.Duration) float64 {
 	}
 }
 
-// isFileRateReached schedules the next burst if it returns true.
+// isFileRateReached schedules the next burst if maxRate is the cause.
 func (p *Plane) isFileRateReached() bool {
 	limit := &p.legFiles
+	if p.now < limit.backgroundHeldUntil && p.transfers.Sender.HasBackgroundChunk() {
+		return true
+	}
 	if limit.maxRate == 0 || limit.bucket.Drain(p.now, limit.maxRate, maxFileCredit) <= 0 {
 		return false
 	}
