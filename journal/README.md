@@ -83,6 +83,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [A fenced store on a bucket](object-store.md)
 - [Files that belong to the call](stored-files.md)
 - [A recording from immutable segments, assembled on request](recording.md)
+- [The device's buffer, which fills a recording's gaps](recording-buffer.md)
 - [The recording's buffer in a browser, and its player in the console](browser-recording.md)
 - [A peer that cannot read its store](unknown-store.md)
 - [Application messages](application-messages.md)

@@ -205,6 +205,19 @@ func TestFileOfTheApplicationStopsTheBackfill(t *testing.T) {
 	})
 }
 
+func TestBackfillWaitsUntilTheCallsEndOnALinkThatLimitsTheVideo(t *testing.T) {
+	narrow := link{30 * time.Millisecond, 500_000, 0}
+	runRecordedCall(t, recordingOptions{access: narrow}, func(t *testing.T, c *recordedCall) {
+		start, end := c.runOutage(10 * time.Second)
+		c.RunFor(time.Minute)
+		require.Zero(t, c.field.device.GetStatistics(c.field.Now()).AcknowledgedBytes)
+		require.Positive(t, c.field.status.RecordingBacklogSize)
+		c.finishCall()
+		all, _ := c.readStoredMedia()
+		c.requireFilledOutage(all, start, end)
+	})
+}
+
 func TestFullBufferKeepsTheStartOfAnOutage(t *testing.T) {
 	const maxSize = 2_000_000
 	runRecordedCall(t, recordingOptions{access: cellular, maxBufferSize: maxSize}, func(t *testing.T, c *recordedCall) {
