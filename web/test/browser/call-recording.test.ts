@@ -13,7 +13,7 @@ import {
 } from "../support/call.js";
 import { Environment } from "../support/environment.js";
 import type { Interval } from "../support/network.js";
-import { waitUntil } from "../support/process.js";
+import { WAIT_TIMEOUT_MS, waitUntil } from "../support/process.js";
 
 /** A name ends in the kind of its records, the track and the size. Each chunk has one frame or more. */
 const CAMERA_CHUNK_PATTERN = /\.recording-.*-2-0-[0-9a-f]+$/;
@@ -92,7 +92,8 @@ test("a colleague gets a call's file, and its recording with the pictures of an 
 
       const chloe = await CallPage.open(environment, "expert", colleagueLink);
       assert.equal(await chloe.downloadDigest("scan.bin"), await computeDigest(path));
-      const operator = await CallPage.open(environment, "expert", cluster.formatConsoleUrl("recording=survey"));
+      const operator = await CallPage.open(environment, "expert", cluster.formatConsoleUrl("view=recordings"));
+      await operator.page.locator("a[href='#recording=survey']").setTimeout(WAIT_TIMEOUT_MS).click();
       await operator.waitForElement(".badge.filled");
       await operator.clickButton("Play from here", "tr:has(.filled)");
       await operator.page.waitForFunction('document.querySelector("video").played.length');
