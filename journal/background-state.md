@@ -16,6 +16,8 @@ stopped is too late for a page that is frozen at once. So the flag is sent for t
 The remaining error is a real outage that starts within those 10 s. The rule is in the engine, so an application passes only its visibility.
 
 **Evidence.** In the simulation, direct and through an SFU with three viewers, the flag was set at each of 30 samples through a suspension of 90 s, and never while `healthy`.
-In Chromium, a hidden page whose camera a script stops, and which DevTools then freezes, gave the expert the new text in both phases.
+In Chromium, a hidden page whose camera a script stops, and whose browser is then suspended, gave the expert the new text in both phases.
+The first test froze the page through DevTools, and failed 2 of 20 runs. A trace of 16 more showed the cause: in 2, Chromium resumed the page by itself. Both showed `peer_absent` for under 0.5 s first, so a freeze can
+also look like a closed page. The flag is not shown with that reason, because closing a tab hides it first. The test now stops the browser's processes.
 
 **The wake lock** is requested again at each change of visibility or status and at each click, because a browser releases it with a hidden page and may refuse it before a gesture.

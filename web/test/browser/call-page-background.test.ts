@@ -35,12 +35,12 @@ test("the expert learns that the technician's page is hidden, which holds a wake
       await Promise.all([expert.waitForText(BACKGROUND_TEXT), waitForLockCount(field, 0)]);
       await expert.waitForText("Frozen picture");
 
-      const devTools = await field.page.createCDPSession();
-      await devTools.send("Page.setWebLifecycleState", { state: "frozen" });
-      await expert.waitForElement("#status:is([data-reason=video_stalled], [data-reason=heartbeat_stalled])");
+      // Chromium sometimes resumes a page that DevTools has frozen, so the whole browser is suspended.
+      await environment.network.killProcesses("field", "SIGSTOP");
+      await expert.waitForElement("#status:not([data-reason^=capture])");
       await expert.waitForText(BACKGROUND_TEXT);
 
-      await devTools.send("Page.setWebLifecycleState", { state: "active" });
+      await environment.network.killProcesses("field", "SIGCONT");
       await field.page.bringToFront();
       await Promise.all([waitUntilHealthy({ field, expert }), waitForLockCount(field, 1)]);
       await expert.confirmButton("End call");

@@ -71,10 +71,10 @@ export class Namespaces {
     return [...processIds];
   }
 
-  async killProcesses(host: Host): Promise<void> {
+  async killProcesses(host: Host, signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
     for (const processId of await this.listProcessIds(host)) {
       try {
-        process.kill(processId, "SIGKILL");
+        process.kill(processId, signal);
       } catch {
         // It ended with its parent.
       }
