@@ -166,6 +166,8 @@ func TestOperatorsEndDuringAnOutageKeepsTheOutage(t *testing.T) {
 
 func TestRecordedCallWithoutAGapUploadsNothing(t *testing.T) {
 	for _, access := range []link{cellular, geo} {
+		// Packet loss can cause a gap.
+		access.loss = 0
 		runRecordedCall(t, recordingOptions{access: access}, func(t *testing.T, c *recordedCall) {
 			for _, setting := range []wire.Setting{wire.Setting_MUTE, wire.Setting_PAUSE_VIDEO} {
 				c.field.applyAction(setting, true)
