@@ -89,3 +89,14 @@ With real processes and SeaweedFS, once, the file had each of the 469 pictures a
 
 An outage of 10 s after a stop or the experts' pause leaves 150 pictures in the uploaded segments, and a satellite link leaves 5 or 6 without an outage. No live segment had any.
 The device is told that the recording has stopped, and not when. The SFU that receives an upload lacks the pauses that its predecessors saw. So either filter needs a new message or state, and neither was built.
+
+The review repeated [the measurement of the live picture](recording-buffer.md) with its own patch of the simulation, on virtual time, with one expert behind an SFU.
+
+| Excess freeze in `regional-flap` | Not recorded | Recorded |
+|---|---|---|
+| The largest of about 60 calls, seeds 1 to 3 | 0.175, 0.077, 0.096 s | 0.398, 0.236, 0.268 s |
+| The 99th percentile of about 230 calls in a run of 40 s, seeds 1 and 2 | 0.172, 0.106 s | 0.104, 0.124 s |
+| Their mean | 0.016, 0.016 s | 0.014, 0.017 s |
+
+The small runs missed the goal of 0.2 s by one call or more each, and the larger ones did not confirm that. Neither the uploads' gate nor the removal of the SFU's keyframe requests changed the freezes in the runs that compared them.
+In one run of `everyday-links` with 102 calls, four goals that held without the recording were missed: three on the narrow satellite link, and the policed sites' longest gap (1.6 and 2.8 s). One went the other way.
