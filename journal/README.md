@@ -177,6 +177,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Independent check](independent-check.md)
 - [Independent check of speech, freezes and file outcomes](independent-check-speech-and-outcomes.md)
 - [Independent check with browsers](independent-check-browsers.md)
+- [Independent check of group calls, tickets, stored files, recordings and tenants](independent-check-final.md)
 - [Link shaper](link-shaper.md)
 - [The load generator](load-generator.md)
 - [Faults on separate machines](machine-faults.md)
