@@ -10,6 +10,7 @@ The pages name only the kind of build that a figure measured. These are the comm
 | Pre-release: the flap and the signaling outage against cea17701; the blackout against it | ad7c54a4; f5cfb742 |
 | Everyday links, the narrow backup, rate control, files, and speech on virtual time | ca79e2c5, all but files with the [rules for shared policers](crowded-sites.md#unequal-shares-of-a-policer) |
 | The recorded links among them | 55c749f6 |
+| The browser benchmark under equal load | baa10b06 |
 | Leases on starved nodes | f10430f2 |
 | Older: the flap with 40,000 sessions, the registry and the relay | e8733bb |
 | Speech, fault classes, two uplinks, regions, the rolling restart, the API, a full relay and the browser benchmark | 5d81efa |
@@ -127,6 +128,19 @@ With the later rules for fades, the same run at 55c749f6 has these figures. Its 
 
 The mean time on thumbnails is under 0.05 s. At the second failure, at least five of 200 calls exceed 1 s. In the timelines of another draw, an epoch that began just as the uplink died cost such calls a second keyframe.
 
+### Recorded links in browsers, at 55c749f6
+
+The [browser benchmark](../docs/browser-benchmark.md) ran a pre-release on such links in Chromium, on a machine that was 37 to 75% busy. Times are seconds of 75, and targets are in parentheses.
+
+| Link | Runs | Picture over 1 s old | In gaps over 1 s | On thumbnails | The field user's words, % (95) |
+|---|---|---|---|---|---|
+| UMTS | 1 | **28.9** (22) | **24.3** (24) | 33.5 | **92** |
+| UMTS, in Firefox | 1 | **35.2** | **25.4** | 32.5 | 98 |
+| AT&T | 1 | **6.6** (6) | **6.0** (5.5) | 1.8 | 99 |
+| 64 kbit/s, from the call's 20th second | 5 | 0-0.3 (4) | 0 | All | 96-100 |
+
+Runs on UMTS [vary widely](fading-links.md#what-is-left-in-a-browser): one of a similar build had 42 s.
+
 ## Builds between bfc521f and cea17701
 
 ### The regional flap with 4,000 sessions
@@ -231,6 +245,87 @@ the figure is 0-0.22 s (target 3), against 0.30-0.32 s in four alternating runs 
 
 In the second row, a node ran for 0.58 s of each second and waited for its core for 0.47 s. It refused new sessions, but the existing ones did **not** keep
 their deadlines: only 70% had a health lease before any fault, and 30% after the kill. [The journal](signaling-saturation.md#the-second-run-of-400000-sessions) has the profile.
+
+### The browser benchmark of 5d81efa
+
+The rivals ran in separate series under other loads. One series of all three has [replaced](../docs/browser-benchmark.md#results-under-equal-load) the rows of UMTS, AT&T, 64 kbit/s and five faults.
+
+#### Words understood, in percent
+
+`--cases '^speech-(clean|loss10|loss5|pause|outage|64k|100k|trace)' --parallel 10`. Cells are Galewright's runs / the plain page's
+median / LiveKit's mean in series A, each of three runs. Up is from the field to the expert.
+
+| Link | Up | Up within 1 s | Down | Targets: up; within 1 s; down | Medians that **missed** |
+|---|---|---|---|---|---|
+| Clean | 99, 100, 99 / 100 / 100 | 99, 100, 99 / 100 / 100 | 99, 98, 94 / 96 / 99 | –; –; 97 |  |
+| 10% loss in bursts | 97, 98, 99 / 94 / 96 | 97, 98, 99 / 94 / 96 | 88, 96, 93 / 84 / 87 | 98; 97; 91.8 | **up 97.8** |
+| 600 ms, 5% loss in bursts | 94, 99, 99 / 98 / 98 | 93, 98, 98 / 98 / 98 | 94, 98, 93 / 93 / 90 | –; –; 96.3 | **down 94.2** |
+| A pause of 1.5 s every 10 s | 98, 98, 97 / 97 / 98 | 82, 84, 79 / 16 / 22 | 95, 97, 97 / 94 / 94 | 98; 75; 97 | **up 97.7, down 96.5** |
+| An outage of 3 s every 20 s | 96, 97, 98 / 85 / 86 | 69, 81, 66 / 85 / 86 | 92, 96, 95 / 78 / 82 | 97; 70; 89 | **up 96.6, within 1 s 68.9** |
+| T-Mobile UMTS trace | 95, 98, 96 / 82 / 63 | 12, 18, 20 / 18 / 9 | 80, 89, 87 / 71 / 74 | 91; 35; 85.5 | **within 1 s 18.2** |
+| AT&T LTE trace | 98, 100, 99 / 92 / 92 | 77, 84, 81 / 78 / 84 | 96, 94, 96 / 95 / 97 | 97; 75; 97 | **down 96.2** |
+| Verizon LTE trace | 98, 100, 100 / 100 / 99 | 93, 100, 92 / 90 / 93 | 95, 95, 94 / 96 / 96 | 97; 75; 97 | **down 95.2** |
+| 100 kbit/s | 96, 100, 99 / 98 / 94 | 96, 100, 99 / 4 / 30 | 96, 98, 93 / 98 / 96 | –; –; 97 | **down 96.4** |
+| 64 kbit/s | 98, 100, 100 / 60 / 84 | 96, 100, 100 / 6 / 41 | 99, 96, 96 / 90 / 91 | 97; 95; 95.1 |  |
+
+Downwards, the target is to lose at most half of what the plain page loses, or 3%. The female voice loses up to 7% in a single run
+even on a clean link. Every miss but that on UMTS is within the noise. On UMTS speech is delayed instead of skipped, so its
+p95 delay is 11 to 17 s up and 18 to 20 s down. That trace varies more than three runs show: [twelve further runs](browser-benchmark.md#a-probable-regression-on-the-umts-uplink)
+had 76 to 99% of the words up, with a median of 94%, and 90 to 98% down.
+
+| Mouth to ear, ms | Galewright | Plain page | LiveKit, series A | Target |
+|---|---|---|---|---|
+| Clean link, median | 119, 121, 109 | 134, 121, 130 | 106, 131, 103 | 40 above plain |
+| 10% loss in bursts, median | 399, 366, 392 | 232, 194, 193 | 135, 128, 129 | |
+| The expert at 600 ms with 5% loss, p95 | 655, 609, 452 | 385, 395, 390 | 390, 390, 390 | 450, **missed** |
+
+Galewright waits for the repair of a loss, and the rivals conceal it. That is why it has more words and more delay.
+
+#### The picture beside that speech, in seconds of 75
+
+| Link | Over 1 s old | In gaps over 1 s | Galewright's height | Targets |
+|---|---|---|---|---|
+| 10% loss in bursts | 0, 0, 0 / 0 / 1 | 0, 0, 0 / 0 / 1 | 720, 720, 720 |  |
+| 600 ms, 5% loss in bursts | 4, 4, 4 / 8 / 6 | 1, 1, 4 / 4 / 3 | 720, 720, 720 |  |
+| Pauses | 5, 6, 5 / 50 / 6 | 12, 13, 12 / 3 / 13 | 720, 720, 720 |  |
+| Outages | 9, 9, 9 / 12 / 11 | 12, 12, 12 / 16 / 13 | 720, 720, 720 |  |
+| UMTS | 49, 47, 48 / 55 / 58 | 44, 45, 43 / 25 / 34 | 540, 360, 180 | 26 and 25, **both missed** |
+| AT&T LTE | 7, 7, 8 / 19 / 15 | 7, 7, 8 / 8 / 10 | 720, 720, 720 | 8 and 10 |
+| Verizon LTE | 1, 1, 1 / 2 / 5 | 2, 2, 2 / 2 / 6 | 720, 720, 720 | 8 and 10 |
+| 100 kbit/s | 1, 1, 0 / 75 / 75 | 1, 0, 0 / 7 / 59 | 90, 134, 90 | Gaps under 3.75 |
+| 64 kbit/s | 3, 1, 3 / 75 / 75 | 3, 0, 1 / 69 / 72 | 90, 90, 90 |  |
+
+Cells are as in the table of words. The plain page avoids gaps by playing seconds late.
+
+#### Recovery, in seconds
+
+`--cases '^(blackout(8|20)|address|nat|route|large|interface|udp|unplug|file)-' --parallel 9`, which includes the file cases.
+The rivals' last two rows are of series B.
+
+| Fault | Round trip, ms | Galewright | Plain page, series A | LiveKit, series A | Target |
+|---|---|---|---|---|---|
+| Blackout of 8 s | 60 | 0.27, 0.18, 0.27 | 1.27, 1.32, 0.81 | 0.74, 0.55, 0.48 | 0.3 |
+|  | 600 | 0.96, 0.94, 0.99 | 2.13, 2.54, 2.5 | 2.9, 2.46, 3.45 | 1.1 |
+| Blackout of 20 s | 60 | 0.32, 0.29, 0.3 | 1.47, 1.57, 1.39 | 1.6, 2.31, 1.09 | 0.5 |
+|  | 600 | 0.96, 0.94, 0.96 | 2.26, 2.17, 2.35 | 8.31, 9.6, 9.01 | 1.1 |
+| New private and public address | 60 | 0.7, 0.79, 0.85 | 6.93, 7.21, 7.14 | 1.77, 16, 16 | 1 |
+|  | 600 | 1.43, 2.29, 2.01 | 10.6, 10.1, 9.86 | 39.8, 18.8, 40.8 | 3 |
+| NAT rebinding | 60 | 0.86, 0.82, 1.05 | 9.2, 6.54, 7.08 | 4.81, 2.25, 1.33 | 1 |
+|  | 600 | 1.37, 1.71, 1.09 | 9.92, 10.1, 9.78 | 12.4, 2.86, 12.2 | 3 |
+| Direct route lost | 60 | 0.3, 0.35, 0.35 | 4.63, 4.58, 4.63 | 18, 17.9, 17.7 | 0.5 |
+|  | 600 | 0.82, 0.92, 0.82 | 7.37, 5.92, 6.7 | 22.1, 30.5, 22.4 | 1.1 |
+| Packets over 1,000 bytes dropped | 60 | 0.2, 0.19, 0.15 | 31, 18, none | 6.8, 10.9, 38.1 | 0.6 |
+|  | 600 | 0.77, 0.77, 0.7 | 20.3, 31.8, 32.5 | 1.4, 7.64, 8.99 | 1.5 |
+| The interface in use goes silent, with source routing | 60 | 0.34, 0.25, 0.44 | 4.75, 4.52, 4.72 | none, 2.33, none | 1.1 |
+|  | 600 | 0.89, 0.88, 0.87 | 7.43, 7.96, 7.68 | none | 2 |
+| UDP blocked | 60 | 0.42, 0.26, 0.48 | 6.81, 7.19, 7.2 | 17.6, 17.3, 16.8 |  |
+|  | 600 | 1.08, 0.94, 1.02 | 34.9, 30.1, 30 | 32.6, 25.1, 25.6 |  |
+| The system drops the first of two interfaces | 60 | 1.1, 0.87, 1.07 | 7.67, 9.31, 6.23 | 16.3, 14, 16.4 |  |
+|  | 600 | 2.17, 2.27, 1.72 | 10.5, 10.6, 10.8 | 18.6, 40.1, 18.5 |  |
+
+Every median meets its target; one run of NAT rebinding at 60 ms does not. LiveKit has no direct route, so those faults hit its UDP port.
+Galewright was never stale but healthy; the plain page was for up to 43 s and LiveKit for up to 12 s. With UDP blocked, each lost
+TCP segment stops the stream for a round trip.
 
 ## Older builds: recorded uplinks and other scenarios
 
