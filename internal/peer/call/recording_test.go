@@ -153,6 +153,44 @@ func TestBackfillWaitsOnAMeteredUplinkAndOutlastsAnOperatorsEnd(t *testing.T) {
 	})
 }
 
+func TestLeaveWithAGapOnAMeteredUplinkStatesTheCauseAndOutlastsAClose(t *testing.T) {
+	runRecordedCall(t, recordingOptions{access: cellular}, func(t *testing.T, c *recordedCall) {
+		c.field.handleEvent(func(now time.Duration) { c.field.device.SetUplinkCost(now, "eth0", wire.CostMetered) })
+		start, end := c.runOutage(10 * time.Second)
+		c.waitForKind(true, c.field)
+		c.field.applyAction(wire.Setting_LEAVE, true)
+		c.RunFor(30 * time.Second)
+		require.Equal(t, wire.Reason_UPLOADS_PENDING, c.field.status.Reason)
+		require.Contains(t, c.field.status.Detail, "not metered")
+
+		c.field.handleEvent(func(now time.Duration) { c.field.device.Close(now) })
+		require.True(t, c.RunUntil(5*time.Second, func() bool { return c.field.isStopped }))
+		c.field = c.field.reloadDevice()
+		c.disk.attachDevice(c.field)
+		c.waitForFieldStop()
+		all, _ := c.readStoredMedia()
+		c.requireFilledOutage(all, start, end)
+	})
+}
+
+func TestInstanceThatStartsOfflineKeepsNothingOfAnEarlierPauseOrMute(t *testing.T) {
+	runRecordedCall(t, recordingOptions{access: cellular}, func(t *testing.T, c *recordedCall) {
+		c.runOutage(5 * time.Second)
+		c.field.applyAction(wire.Setting_PAUSE_VIDEO, true)
+		c.field.applyAction(wire.Setting_MUTE, true)
+		pausedAt, _ := c.runOutage(2 * time.Second)
+		c.field = c.field.reloadDevice()
+		c.disk.attachDevice(c.field)
+		c.runOutage(5 * time.Second)
+		require.True(t, c.field.status.IsRecorded)
+		c.RunFor(10 * time.Second)
+		c.finishCall()
+		all, uploaded := c.readStoredMedia()
+		require.NotEmpty(t, uploaded.pictures)
+		require.Empty(t, selectTimes(slices.Concat(all.pictures, all.speech), pausedAt+1, c.Now()))
+	})
+}
+
 func TestOperatorsEndDuringAnOutageKeepsTheOutage(t *testing.T) {
 	runRecordedCall(t, recordingOptions{access: cellular}, func(_ *testing.T, c *recordedCall) {
 		start, end := c.runOutage(20 * time.Second)

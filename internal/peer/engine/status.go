@@ -136,6 +136,8 @@ func (e *Engine) describeStatus(code wire.Status, reason wire.Reason, picture tr
 		described.Detail = "the local microphone supplies no audio"
 	case reason == wire.Reason_AUDIO_STALLED:
 		described.Detail = "no audio arrives from the other peer"
+	case reason == wire.Reason_UPLOADS_PENDING && e.plane.GetTransfers().Sender.IsBackgroundMetered():
+		described.Detail = "the recording's upload waits for an uplink that is not metered"
 	case code == wire.Status_HEALTHY || code == wire.Status_PAUSED:
 		described.Detail = e.intents.DescribeUnprovenChoices()
 	default:

@@ -29,6 +29,9 @@ func (s *Sender) SetUplinkMetered(isMetered bool) {
 	}
 }
 
+// IsBackgroundMetered reports whether a background transfer waits for an uplink that is not metered.
+func (s *Sender) IsBackgroundMetered() bool { return s.isUplinkMetered && s.hasBackground() }
+
 // suspendBackground stops or resumes the background transfers, and reports whether all unfinished ones are such.
 func (s *Sender) suspendBackground() (isOnlyBackground bool) {
 	if !s.hasBackground() {
