@@ -47,7 +47,7 @@ export async function findPhoto(call: StoredSessionId, { sha256, size }: Present
   const stored = (await sdk.listStoredSessions()).find((session: StoredSessionId): boolean =>
     isSameCall(session, call),
   );
-  for (const photo of [...listSentPhotos(), ...(stored?.files.filter(isPhoto) ?? [])])
+  for (const photo of [...(await listSentPhotos()), ...(stored?.files.filter(isPhoto) ?? [])])
     if (photo.size === size && (await hashPhoto(photo).catch(console.warn)) === sha256) return photo;
   return undefined;
 }

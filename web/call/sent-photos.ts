@@ -16,6 +16,8 @@ type CopyDescription = Photo & { savedAt: number };
 /** The photos of the current call, by file key. */
 const entries = new Map<string, { photo: Photo; file?: Blob; copyUrl?: string; storing?: Promise<void> }>();
 let handleAddition: (photo: Photo) => void = (): void => undefined;
+/** Resolves when `entries` has the copies of earlier page loads, or those are unreadable. */
+let restoration: Promise<unknown> = Promise.resolve();
 
 /** Deletes the copies beyond the limits, and returns the others by URL. */
 async function pruneCopies(): Promise<Map<string, CopyDescription>> {
@@ -38,10 +40,16 @@ export async function watchSentPhotos(call: StoredSessionId, listener: (photo: P
   watchStorage((change: StorageChange): void => {
     if (change === "full") deleteCopies().catch(console.warn);
   });
+  const restored = restoreEntries(call);
+  restoration = Promise.allSettled([restored]);
+  await restored;
+}
+
+async function restoreEntries(call: StoredSessionId): Promise<void> {
   for (const [copyUrl, photo] of await pruneCopies()) {
     if (photo.role !== call.role || photo.sessionId !== call.sessionId) continue;
     entries.set(formatFileKey(photo), { photo, copyUrl });
-    listener(photo);
+    handleAddition(photo);
   }
 }
 
@@ -60,7 +68,8 @@ export function findSentPhoto(id: StoredFileId): Photo | undefined {
   return entries.get(formatFileKey(id))?.photo;
 }
 
-export function listSentPhotos(): Photo[] {
+export async function listSentPhotos(): Promise<Photo[]> {
+  await restoration;
   return Array.from(entries.values(), ({ photo }: { photo: Photo }): Photo => photo);
 }
 
