@@ -31,3 +31,21 @@ func TestSegmentsHaveNoPictureFromAStopOrAnExpertsPauseInAnOutage(t *testing.T) 
 		})
 	}
 }
+
+func TestSegmentsHaveNoPictureOfAnInstanceThatStartsAfterAStop(t *testing.T) {
+	const message = "pictures in the stored segments"
+	knownissue.ExpectFailure(t, message)
+	runRecordedCall(t, recordingOptions{access: cellular}, func(t *testing.T, c *recordedCall) {
+		c.field.isKilled = true
+		c.changeCall(&registry.CallChange{SetRecording: new(false)})
+		c.RunFor(10 * time.Second)
+		startedAt := c.Now()
+		c.field = c.field.reloadDevice()
+		c.disk.attachDevice(c.field)
+		c.RunFor(10 * time.Second)
+		require.False(t, c.field.status.IsRecorded)
+		c.finishCall()
+		all, _ := c.readStoredMedia()
+		require.Empty(t, selectTimes(all.pictures, startedAt, c.Now()), message)
+	})
+}
