@@ -346,3 +346,11 @@ Another model, which wrote none of these changes, read each against release cea1
 | `call-recording.test.ts`, new | Waits for 8 of the camera's chunks instead of 10 of any kind, and requires 5 frames of the outage instead of 10 | **Weaker.** The old bound did not follow from its wait, and the new one does. It shows that the outage is filled, not how completely |
 | `stills.test.ts`, new | Pauses the video after the photo, and the group call no longer waits for `healthy` | **A lighter workload**, to save CPU time. The assertions on marks are the same, but neither test now has marks beside running video |
 | CI | A job is aborted when the hypervisor pauses it | **Weaker** for intermittent hangs. Two faults are fixed; see [the review](ci-queue.md#review-of-the-aborts) |
+| `recording.test.ts` | Decodes the sound by its timestamps instead of concatenating its packets | Justified: the pictures were already placed that way, and the limits are the same. A late start of the sound still fails. **Weaker** in one respect: ffmpeg now fills a hole in the sound, so a hole no longer shows as an offset |
+| `FuzzParseSegment`, new | The sizes need only differ by a multiple of the magic, which may now repeat; a doubled segment must parse | Follows the format. **Weaker than needed:** it allowed an error beside a complete result, and a skipped record whose size is a multiple of 4. It now compares the result with the input's bytes |
+| `TestRecordedCallWithoutAGapUploadsNothing`, new | Links without loss | **A lighter workload**, but the test's premise: a lost packet can be a real gap. The bytes sent at 1% loss are bounded by another test |
+| `call-page-background.test.ts`, new | Stops the browser's processes instead of freezing the page, and accepts any reason but the camera's | As strict for the text, which is still required after the silence. It no longer names the reason, and no test freezes only the page |
+| `call-recording.test.ts`, `TestOnlyAbortedJobStartsAgain` | Opens the recording from the list; counts the probes | Stricter |
+
+The reviewer of the last five rows changed that fuzz test and two other new tests, which no other model has checked. Neither of the two had failed, and their assertions are the same.
+`stills.test.ts` waits for the camera before it requests a photo. The recording's acceptance test restarts its program after 2 s, because the estimates of two instances' clocks can overlap.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/galewright/galewright/client"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/server/admin/api"
 	"github.com/galewright/galewright/internal/server/catalog"
 )
@@ -99,7 +100,10 @@ func TestRecordingHasThePicturesOfAnOutageInWhichTheProgramRestarted(t *testing.
 	waitUntil(t, "the technician notices the outage", func() bool { return g.field.GetStatus().Status != client.Healthy })
 	first, last := camera.waitForPictures(t, 1), camera.waitForPictures(t, 45)
 	camera.waitForPictures(t, 1)
-	g.field.restart()
+	g.field.crash()
+	// An SFU estimates each instance's clock with an error. Within that error, the next instance's pictures replace the last ones.
+	time.Sleep(recording.ClockTolerance)
+	g.field.startInstance()
 	setBlocked(0)
 	go camera.captureMedia(g.field.instance)
 	g.waitUntilHealthy()

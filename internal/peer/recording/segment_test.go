@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"bytes"
 	"encoding/hex"
 	"slices"
 	"testing"
@@ -30,18 +31,30 @@ func TestSegmentHasTheDocumentedBytes(t *testing.T) {
 	require.Len(t, records, 1)
 }
 
+func trimMagic(encoded []byte) []byte {
+	for bytes.HasPrefix(encoded, []byte(Magic)) {
+		encoded = encoded[len(Magic):]
+	}
+	return encoded
+}
+
 func FuzzParseSegment(f *testing.F) {
 	f.Add(AppendRecord(nil, BuildSpan(KindPause, time.Second, time.Minute)))
 	f.Add([]byte("GWR"))
 	f.Fuzz(func(t *testing.T, segment []byte) {
 		records, err := ParseSegment(segment)
-		size := len(Magic)
+		rest, hasMagic := bytes.CutPrefix(segment, []byte(Magic))
 		for _, record := range records {
-			size += RecordHeaderSize + len(record.Payload)
+			// A time is not compared, because it may overflow in nanoseconds.
+			const timeStart, timeEnd = 7, 15
+			encoded := AppendRecord(nil, record)[len(Magic):]
+			rest = trimMagic(rest)
+			require.Equal(t, encoded[:timeStart], rest[:timeStart])
+			require.Equal(t, encoded[timeEnd:], rest[timeEnd:len(encoded)])
+			rest = rest[len(encoded):]
 		}
-		require.LessOrEqual(t, size, max(len(segment), len(Magic)))
+		require.Equal(t, hasMagic && len(trimMagic(rest)) == 0, err == nil)
 		if err == nil {
-			require.Zero(t, (len(segment)-size)%len(Magic))
 			doubled, err := ParseSegment(slices.Concat(segment, segment))
 			require.NoError(t, err)
 			require.Equal(t, slices.Concat(records, records), doubled)

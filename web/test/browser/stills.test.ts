@@ -29,6 +29,10 @@ async function addMark(callPage: CallPage, tool: string, text: string = ""): Pro
 
 /** Also pauses the video, which would take most of the CPU time of the remaining steps. */
 async function openRemotePhoto(field: CallPage, expert: CallPage): Promise<void> {
+  // The shutter is ready before the camera has opened, and a request then fails.
+  await waitUntil("the technician's camera is open", (): Promise<number> => {
+    return field.page.$eval("video#preview", (video: HTMLVideoElement): number => video.videoWidth);
+  });
   await expert.waitForElement("#request-photo[data-state=ready]");
   await expert.clickButton("Take photo");
   await field.waitForElement("#thumbnail");
