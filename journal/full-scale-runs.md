@@ -85,9 +85,9 @@ The questions, which one machine cannot answer because it holds only about 2,000
 
 1. Does `region-blackout` meet its goals with 40,000 sessions in a valid run? All five earlier runs were invalid, and the last did not rule out a regression.
 2. Does `regional-flap` still meet 0.2 s at that size, and are the freezes outside the fault gone?
-3. Does `group-blackout` keep its viewers' pictures when each SFU has a machine of its own? At full size it needs about 1,900 cores, so it runs at a quarter.
+3. Does `group-blackout` keep its viewers' pictures when each SFU has a machine of its own? At full size it needs about 1,900 cores, and each SFU more than the 8 cores of a machine, so it runs at a twentieth, which already overloads one machine.
 
-Each run has 12 signaling machines of 6 cores, 30 relays of 4, a coordinator, and 74 generators of 8 cores with 7 workers each; the group run has a quarter of the nodes. Seeds start at 601, and were never used before.
+Each run has 12 signaling machines of 6 cores, 30 relays of 4, a coordinator, and 74 generators of 8 cores with 7 workers each; the group runs have about 20 machines. Seeds start at 601, and were never used before.
 
 ### Blackout, seed 601
 
