@@ -173,3 +173,9 @@ The test of operations failed once in 20 runs, beside a compiler on its cores. I
 contended cores did not fail, so the cause is inferred. Of the checks at the test's end, only memory has a thin margin: `send` peaked at up to 90.5 MB of 100. 42.5 MB of that is the
 mapped executable, which has grown with the S3 client. The live heap was up to 26 MB, and a collection that is short of CPU overshoots its goal. `send` now sets a soft memory limit,
 and peaked at 80 to 84 MB in six runs under the same contention, against 83 to 90.5 MB without. The test is unchanged.
+
+## The first writers of a new S3 server
+
+`TestStoreOnS3` failed once: two of eight concurrent instances got HTTP 500 for their fence. The first guess was SeaweedFS's lock on the key. But the subtests run in random order, and this one had run first; alone, it failed
+in 24 of 28 runs. The server's log, which a failed test now prints, showed the cause: its first concurrent writes wait for a volume, and fail when the gateway closes their shared connection. S3 asks clients to repeat a request after a 500,
+and the library does so only if it can rewind the body. An object of one part, such as a fence, now has such a body: 24 of 24 runs pass, and the test is unchanged.

@@ -21,7 +21,8 @@ const (
 	defaultEndpoint = "https://s3.amazonaws.com"
 	// maxPrefixSize leaves room for the longest key of a file within S3's 1,024 bytes.
 	maxPrefixSize = 128
-	// maxAttemptCount applies to requests without a body. The session repeats an operation that still fails.
+	// maxAttemptCount applies to requests without a body, or with one that can be rewound.
+	// The session repeats an operation that still fails.
 	maxAttemptCount = 3
 )
 

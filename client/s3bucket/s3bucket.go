@@ -43,7 +43,14 @@ func (b *Bucket) CreateObject(ctx context.Context, key string, content io.Reader
 		// The signature covers digest, so the library need not sign each part of the body.
 		options := minio.PutObjectOptions{DisableContentSha256: true}
 		options.SetMatchETagExcept("*")
-		body := progressReader{content, reportProgress}
+		var body io.Reader = progressReader{content, reportProgress}
+		if seeker, canRewind := content.(io.Seeker); canRewind {
+			// The library repeats a request after a transient error only if it can rewind the body.
+			body = struct {
+				io.Reader
+				io.Seeker
+			}{body, seeker}
+		}
 		_, err := b.core.PutObject(ctx, b.name, b.prefix+key, body, size, "", hex.EncodeToString(digest[:]), options)
 		return err
 	})

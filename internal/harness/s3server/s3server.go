@@ -24,7 +24,11 @@ import (
 // ProgramVariable names the environment variable with the path of SeaweedFS's program weed.
 const ProgramVariable = "GALEWRIGHT_TEST_SEAWEEDFS"
 
-const bucketName = "galewright"
+const (
+	bucketName = "galewright"
+	// maxLogSize bounds what a failed test prints of the server's log.
+	maxLogSize = 8 << 10
+)
 
 // Server is one server with one bucket.
 type Server struct {
@@ -55,6 +59,11 @@ func Start(t testing.TB) *Server {
 			fmt.Sprintf("-%s.port.grpc=%d", service, netip.MustParseAddrPort(testsupport.ReserveAddress(t)).Port()))
 	}
 	t.Cleanup(s.Kill)
+	t.Cleanup(func() {
+		if output, err := os.ReadFile(filepath.Join(s.directory, "log")); err == nil && t.Failed() {
+			t.Logf("the log of SeaweedFS ends with:\n%s", output[max(0, len(output)-maxLogSize):])
+		}
+	})
 	s.Restart()
 	return s
 }

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -73,14 +74,17 @@ func CheckBucket(ctx context.Context, bucket Bucket) (err error) {
 	return err
 }
 
-// CreateObject stores the concatenation of parts without copying them.
+// CreateObject stores the concatenation of parts without copying them. The bucket can rewind a single part, and so repeat its request.
 func CreateObject(ctx context.Context, bucket Bucket, key string, parts ...[]byte) error {
 	hash := sha256.New()
 	for _, part := range parts {
 		hash.Write(part)
 	}
-	content := net.Buffers(slices.Clone(parts))
-	return bucket.CreateObject(ctx, key, &content, countBytes(parts), [sha256.Size]byte(hash.Sum(nil)))
+	var content io.Reader = new(net.Buffers(slices.Clone(parts)))
+	if len(parts) == 1 {
+		content = bytes.NewReader(parts[0])
+	}
+	return bucket.CreateObject(ctx, key, content, countBytes(parts), [sha256.Size]byte(hash.Sum(nil)))
 }
 
 func countBytes(parts [][]byte) (count int64) {
