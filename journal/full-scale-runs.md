@@ -102,3 +102,29 @@ Each run has 12 signaling machines of 6 cores, 30 relays of 4, a coordinator, an
 Every invariant held, the p99 save gap was 8.8 s, and joins took 4.7 s at p99, down from 16 s. The lagging workers do not explain the freezes. The busiest relay machine was about 70% busy while a relay machine lost about 35% to its hypervisor, and between 42 and 48 s
 one relay's allocations rose from 3,600 to 6,600 and fell again, which is what fallbacks to TCP look like. A call of the failed region has one surviving standby, so one starved relay of the nearest twelve decides the 99th percentile. That is an inference:
 the signaling nodes' logs were too large to fetch. The next run gives relays and signaling nodes 8 cores, since the tunnel takes more CPU than the relay does.
+
+### Blackout, seed 602, and flap, seed 603
+
+Both ran on one set of machines, with 8 cores for each relay and signaling node, for 167 core-hours. **Both are invalid.** In the blackout, two of 518 workers had a p99 lag of 51 and 62 ms. The flap omitted the nine generators that had lost
+most time, and one of its 455 workers had 52 ms, on a machine that had lost only a few percent before. More cores did not help the relays: no relay machine was over 42% busy, but in an average second the worst lost about half of its time to its hypervisor.
+
+| Excess freeze of the stalled sessions, s | Sessions | Half | 99% | Last |
+|---|---|---|---|---|
+| Blackout: the failed region | 12,000 | 0.22 | 2.75 | 9.6 |
+| Blackout: the other regions | 187 | 2.7 | 12.0 | 12.5 |
+| Flap: the same address | 4,030 | 0 | 0.16 | 1.4 |
+| Flap: a new address | 2,382 | 0.07 | 0.80 | 4.3 |
+| Flap: the direct route is lost | 1,553 | 0.01 | 4.7 | 6.6 |
+| Flap: outside the fault | 29 | 0 | 1.2 | 1.2 |
+
+Every invariant held. Peers' complaints took one relay out of use in the blackout, and two in the flap, although no fault was injected there. In the flap, the freeze grows with a call's dependence on a relay, and almost none of it is a wait for admission.
+That fits starved relays, but no run at this size had quiet ones, so a regression is not excluded. In the blackout, 41% of the slowest tenth's frozen time was a wait for admission, behind a queue of standbys that leaves no spare budget.
+The older build's freezes of up to 28 s outside the flap are gone.
+
+### Group calls, seeds 604 and 605
+
+`group-blackout` at a twentieth of its size had 3 signaling nodes, 3 relays, 5 SFUs and 8 generators, each on its own machine. **Neither attempt reached the fault,** for 36 core-hours.
+
+- At the scenario's own rate, 20 admissions a second at this scale, 1,369 of 1,952 calls had a picture after 8 minutes, when the attempt was stopped. Every leg and every standby takes an admission. The rate scales with the calls, so a cold start at full size would also exceed the generator's limit of 10 minutes.
+- At ten times the rate, 1,946 had one after about 90 s. The last calls did not, and the run then ended because an SFU's control connection had closed. The hypervisors took up to 60% of a machine's time, and the first attempt's SFU logged thousands of late pictures.
+  The cause of that SFU's end is unknown; the second attempt kept no log.
