@@ -179,3 +179,9 @@ and peaked at 80 to 84 MB in six runs under the same contention, against 83 to 9
 `TestStoreOnS3` failed once: two of eight concurrent instances got HTTP 500 for their fence. The first guess was SeaweedFS's lock on the key. But the subtests run in random order, and this one had run first; alone, it failed
 in 24 of 28 runs. The server's log, which a failed test now prints, showed the cause: its first concurrent writes wait for a volume, and fail when the gateway closes their shared connection. S3 asks clients to repeat a request after a 500,
 and the library does so only if it can rewind the body. An object of one part, such as a fence, now has such a body: 24 of 24 runs pass, and the test is unchanged.
+
+## A freeze shorter than its outage
+
+`inspection.test.ts` failed in 3 of 4 runs on cores of its own. It required the record of an outage of 8 s to last 8 s, and got 7,927, 7,980 and 7,994 ms. The screen agreed with each record within 15 ms. Pictures in flight still appear after the link
+has failed, and the first picture now follows its return about as quickly, so the freeze has the outage's length give or take a frame. The outage was never a lower bound; slower recovery had hidden that. This test and `operations.test.ts` now subtract
+0.5 s for pictures in flight. The comparison of records with the screen is unchanged.

@@ -18,7 +18,7 @@ import {
 } from "../support/call.js";
 import { describeDifference, freezeTab } from "../support/differential.js";
 import { bundlePageScript, Environment } from "../support/environment.js";
-import { checkFreezeRecords, listFreezes, type FreezeRecord } from "../support/freezes.js";
+import { checkFreezeRecords, coversOutage, listFreezes, type FreezeRecord } from "../support/freezes.js";
 import { waitUntil, type NamespaceProcess } from "../support/process.js";
 import type { SoundCard } from "../support/sound-card.js";
 
@@ -122,7 +122,7 @@ async function runInspection(environment: Environment): Promise<void> {
   const { pictureTimes, falselyLiveMs } = await readScreenLog(expert);
   assert.ok(falselyLiveMs <= REDRAW_TOLERANCE_MS, `a stale picture was shown as live for ${falselyLiveMs} ms`);
   const freezes = await checkFreezeRecords(environment, listFreezes(pictureTimes));
-  const longFreezes = freezes.filter(({ duration_ms }: FreezeRecord): boolean => duration_ms >= OUTAGE_MS);
+  const longFreezes = freezes.filter((record: FreezeRecord): boolean => coversOutage(record, OUTAGE_MS));
   assert.deepEqual(longFreezes.map(({ source }: FreezeRecord): unknown => source).sort(), [
     "expert_away",
     "field_offline",

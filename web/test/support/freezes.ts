@@ -7,6 +7,8 @@ import type { Environment } from "./environment.js";
 const MIN_FREEZE_MS = 1000;
 /** How closely a freeze record must match the screen. */
 const RECORD_TOLERANCE_MS = 2000;
+/** Pictures that were in flight or buffered still appear for up to this long after the link has failed. */
+const MAX_PIPELINE_MS = 500;
 
 export interface Freeze {
   startTime: number;
@@ -26,6 +28,11 @@ export function listFreezes(pictureTimes: number[]): Freeze[] {
       durationMs: (pictureTimes[index + 1] ?? startTime) - startTime,
     }))
     .filter(({ durationMs }: Freeze): boolean => durationMs >= MIN_FREEZE_MS);
+}
+
+/** Whether `record` is as long as the freeze that an outage of `outageMs` forces. */
+export function coversOutage(record: FreezeRecord, outageMs: number): boolean {
+  return record.duration_ms >= outageMs - MAX_PIPELINE_MS;
 }
 
 /** Lists the freezes in `freezes` that `others` lacks. One that is shorter than the tolerance matches none as well. */
