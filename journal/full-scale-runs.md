@@ -128,3 +128,7 @@ The older build's freezes of up to 28 s outside the flap are gone.
 - At the scenario's own rate, 20 admissions a second at this scale, 1,369 of 1,952 calls had a picture after 8 minutes, when the attempt was stopped. Every leg and every standby takes an admission. The rate scales with the calls, so a cold start at full size would also exceed the generator's limit of 10 minutes.
 - At ten times the rate, 1,946 had one after about 90 s. The last calls did not, and the run then ended because an SFU's control connection had closed. The hypervisors took up to 60% of a machine's time, and the first attempt's SFU logged thousands of late pictures.
   The cause of that SFU's end is unknown; the second attempt kept no log.
+
+### Blackout, seed 606
+
+The question: does the blackout meet its goals when the relays are not starved? The run starts 38 relay machines, loads each for a few seconds, and uses the 30 that lose the least time.
