@@ -132,3 +132,9 @@ The older build's freezes of up to 28 s outside the flap are gone.
 ### Blackout, seed 606
 
 The question: does the blackout meet its goals when the relays are not starved? The run starts 38 relay machines, loads each for a few seconds, and uses the 30 that lose the least time.
+
+**Invalid, and the question stays open,** for 106 core-hours. Choosing failed: the 30 relays had lost 1 to 26% of their time in the probe, and lost 9 to 61% in the run. 27 workers on five machines lagged, by up to 126 ms.
+The p99 excess freeze was 2.7 s terrestrial and 3.8 s on ferries, and the median 0.24 s. One call froze for 48 s, and 19 were in a stall at the end; neither was traced. 254 calls of other regions stalled, for up to 12.6 s. Joins took 4.5 s, and every invariant held.
+
+The last four blackouts all had starved relays, a p99 of 2.4 to 3.5 s, and 187 to 323 stalls in the other regions; the one before them had 0.49 s and 56. So either a slow relay during a blackout costs that much, or a change since then does. With 2,000 sessions on a quiet machine
+neither shows. The next step is cheap: add `gray-failures.yaml`'s lossy relay to the blackout at that size.
