@@ -17,7 +17,7 @@ import {
 } from "../support/call.js";
 import { Environment } from "../support/environment.js";
 import { waitForFreshVideo } from "../support/faults.js";
-import { checkFreezeRecords, coversOutage, listFreezes, type Freeze, type FreezeRecord } from "../support/freezes.js";
+import { checkFreezeRecords, listFreezes, type Freeze, type FreezeRecord } from "../support/freezes.js";
 import { waitUntil } from "../support/process.js";
 
 const OUTAGE_MS = 6000;
@@ -101,7 +101,7 @@ async function runCall(environment: Environment): Promise<void> {
   );
   await waitUntilHealthy(call);
   const freezes = await checkFreezeRecords(environment, await listSeenFreezes(expert));
-  assert.ok(freezes.some((record: FreezeRecord): boolean => coversOutage(record, OUTAGE_MS)));
+  assert.ok(freezes.some(({ duration_ms }: FreezeRecord): boolean => duration_ms >= OUTAGE_MS));
 
   environment.appendLog("test", "a restore");
   const seenBeforeRestore = await listSeenFreezes(expert);
