@@ -97,12 +97,10 @@ describe("browser storage", PARALLEL, (): void => {
           );
           const reopened = await CallPage.open(environment, "expert");
           await reopened.waitForText("No connection");
-          await environment.network.runScript(
-            "expert",
-            "ip route add default via 10.2.0.1",
-            "nft delete table offline",
-          );
-          await reopened.page.waitForNavigation();
+          await Promise.all([
+            reopened.page.waitForNavigation(),
+            environment.network.runScript("expert", "ip route add default via 10.2.0.1", "nft delete table offline"),
+          ]);
           await reopened.waitForStatus("healthy");
         },
         { browsers: { expert: browser } },
