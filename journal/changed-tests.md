@@ -354,3 +354,17 @@ Another model, which wrote none of these changes, read each against release cea1
 
 The reviewer of the last five rows changed that fuzz test and two other new tests, which no other model has checked. Neither of the two had failed, and their assertions are the same.
 `stills.test.ts` waits for the camera before it requests a photo. The recording's acceptance test restarts its program after 2 s, because the estimates of two instances' clocks can overlap.
+
+## The shortest freeze
+
+A further model, which wrote none of these four changes, judged them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `inspection.test.ts` | The record of an outage of 8 s must last 7.5 s instead of 8 s | Justified: the old bound was wrong. The timer starts with the command to the link, and pictures appear after that. The recovery tests of one CI run had gaps up to 192 ms shorter than their blackouts, so 0.5 s is an allowance and not an exact bound. Exactly two long records, with their sources, are still required |
+| `operations.test.ts` | 5.5 s instead of 6 s | **Weaker than needed**, and restored. Its 6 s start only once the page shows a frozen picture, so the old bound follows. Ran: records of 8,512 and 8,535 ms |
+| `stills.test.ts` | Waits for the preview's picture before the request | Justified, and as strict: `takePhoto` throws without a camera track, which the preview implies. The shutter still announces `ready` before its camera is open, and no test covers a request at that time |
+| `TestRecordingHasThePicturesOfAnOutageInWhichTheProgramRestarted` | Restarts 2 s after the crash instead of at once | The same assertions on **a lighter workload**. The delay is the product's `ClockTolerance`. This test no longer covers an immediate restart, in which the new instance's pictures can replace the last ones. Read, not run |
+
+That reviewer changed one test, which no other model has checked and which had not failed: `storage.test.ts` now listens for the page's reload before it restores the network, because a later listener can miss it.
+The expected failure of `narrow-start.test.ts` is unlikely to pass by chance: the first of its four calls stalled in 13 of 13 runs.

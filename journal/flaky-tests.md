@@ -183,5 +183,5 @@ and the library does so only if it can rewind the body. An object of one part, s
 ## A freeze shorter than its outage
 
 `inspection.test.ts` failed in 3 of 4 runs on cores of its own. It required the record of an outage of 8 s to last 8 s, and got 7,927, 7,980 and 7,994 ms. The screen agreed with each record within 15 ms. Pictures in flight still appear after the link
-has failed, and the first picture now follows its return about as quickly, so the freeze has the outage's length give or take a frame. The outage was never a lower bound; slower recovery had hidden that. This test and `operations.test.ts` now subtract
-0.5 s for pictures in flight. The comparison of records with the screen is unchanged.
+has failed, and the first picture now follows its return about as quickly, so the freeze has the outage's length give or take a frame. The outage was never a lower bound; slower recovery had hidden that. This test now subtracts
+0.5 s for pictures in flight. The comparison of records with the screen is unchanged. `operations.test.ts` keeps its bound; see [the review](changed-tests.md#the-shortest-freeze).
