@@ -185,3 +185,26 @@ and the library does so only if it can rewind the body. An object of one part, s
 `inspection.test.ts` failed in 3 of 4 runs on cores of its own. It required the record of an outage of 8 s to last 8 s, and got 7,927, 7,980 and 7,994 ms. The screen agreed with each record within 15 ms. Pictures in flight still appear after the link
 has failed, and the first picture now follows its return about as quickly, so the freeze has the outage's length give or take a frame. The outage was never a lower bound; slower recovery had hidden that. This test now subtracts
 0.5 s for pictures in flight. The comparison of records with the screen is unchanged. `operations.test.ts` keeps its bound; see [the review](changed-tests.md#the-shortest-freeze).
+
+has failed, and the first picture now follows its return about as quickly, so the freeze has the outage's length give or take a frame. The outage was never a lower bound; slower recovery had hidden that. This test and `operations.test.ts` now subtract
+0.5 s for pictures in flight. The comparison of records with the screen is unchanged.
+
+## A search among the new tests
+
+A model read the new acceptance, deployment and site tests, except the Java one and the benchmarks, and repeated tests on three cores. It found no race, and changed no test.
+
+| Tests | Passed runs of each |
+|---|---|
+| 30 packages, whole, for 10 to 100 s each; nine also under the race detector | Up to 300. The slow ones, such as `call`, `assembly`, `admin`, `client` and `leader`, began only 1 to 4 |
+| Five of the RTSP camera, on saturated cores | 146 to 150 |
+| Ten of tenants, calls and the API, under the race detector | 36 |
+| Eight of relay tickets, sweeps and successors | 30 |
+| Eight acceptance tests of recording, stored files, usage, the background, the farewell and the switch to an SFU | 30 to 32 |
+| 13 acceptance tests of groups, tickets, restores, relay shutdown, thumbnails and failing stores | 13 or more |
+| Five site tests of VPNs, the modem, relay names and authorities | 12 |
+| Three deployment tests of groups, tickets and forced starts | 10 or more |
+
+Two runs failed. `TestParticipantsJoinAndLeaveAGroupCallWithoutDisturbingTheOthers` rightly saw a stall when the shapers lagged by up to 4 s; a sample in those minutes showed 65% stolen time.
+`TestRestoreKeepsStateAndReusesNoEpoch` exceeded the dial timeout of 4 s on loopback at niceness 19 on saturated cores. Starvation is the inferred cause: it passed 8 of 8 at normal priority.
+
+Thirty runs miss a failure rate of 2% more often than not, so this excludes only frequent failures. No acceptance test was repeated under the race detector.
