@@ -186,9 +186,6 @@ and the library does so only if it can rewind the body. An object of one part, s
 has failed, and the first picture now follows its return about as quickly, so the freeze has the outage's length give or take a frame. The outage was never a lower bound; slower recovery had hidden that. This test now subtracts
 0.5 s for pictures in flight. The comparison of records with the screen is unchanged. `operations.test.ts` keeps its bound; see [the review](changed-tests.md#the-shortest-freeze).
 
-has failed, and the first picture now follows its return about as quickly, so the freeze has the outage's length give or take a frame. The outage was never a lower bound; slower recovery had hidden that. This test and `operations.test.ts` now subtract
-0.5 s for pictures in flight. The comparison of records with the screen is unchanged.
-
 ## A search among the new tests
 
 A model read the new acceptance, deployment and site tests, except the Java one and the benchmarks, and repeated tests on three cores. It found no race, and changed no test.
