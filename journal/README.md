@@ -169,6 +169,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Review of the tests that changed since a457f88](changed-tests.md)
 - [Comparison policies](comparison-policies.md)
 - [Earlier measurements](earlier-measurements.md)
+- [c73f477e against release cea17701](release-comparison.md)
 - [Flaky tests](flaky-tests.md)
 - [One queue of pinned jobs for CI](ci-queue.md)
 - [The generator's CPU per session](generator-cost.md)

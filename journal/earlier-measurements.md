@@ -7,9 +7,9 @@ The pages name only the kind of build that a figure measured. These are the comm
 
 | Figures | Commit |
 |---|---|
-| Pre-release: the flap and the signaling outage against cea17701; the blackout against it | ad7c54a4; f5cfb742 |
-| Everyday links, the narrow backup, rate control, files, and speech on virtual time | ca79e2c5, all but files with the [rules for shared policers](crowded-sites.md#unequal-shares-of-a-policer) |
-| The recorded links among them | 55c749f6 |
+| This release [against cea17701](release-comparison.md), with everyday links and the narrow backup | c73f477e |
+| Pre-release: rate control, files, and speech on virtual time | ca79e2c5, all but files with the [rules for shared policers](crowded-sites.md#unequal-shares-of-a-policer) |
+| The recorded link in Firefox | 55c749f6 |
 | The browser benchmark under equal load | baa10b06 |
 | Leases on starved nodes | f10430f2 |
 | Older: the flap with 40,000 sessions, the registry and the relay | e8733bb |
@@ -73,6 +73,7 @@ nodes, the reboot stops every shard of these builds, so the picture returns with
 | Stalled sessions of other regions | 0 | 0 | 0.1% |
 
 c5338e0e has only [invalid runs](where-the-time-goes.md#both-commits-on-one-machine) at this size, on a contended host.
+[Three valid runs of a later build](where-the-time-goes.md#a-valid-comparison) had a terrestrial p99 of 0.39-0.49 s, a p99 join of **2.2-4.5** s and a p99 save gap of **14.2-16.6** s.
 
 ### No signaling node
 
@@ -125,6 +126,18 @@ With the later rules for fades, the same run at 55c749f6 has these figures. Its 
 | UMTS | **4.78** | **33.7** | 2.6 |
 | AT&T | **5.25** | **18.7** | 0.7 |
 | Verizon | **3.03** | | 0.2 |
+
+### A narrow backup
+
+These are one run each of `narrow-backup.yaml`, of ca79e2c5+ and cea17701, with the method of the everyday links.
+
+| Measure | ca79e2c5+ | cea17701 | Target |
+|---|---|---|---|
+| Excess freeze in the first failure, s: p99; longest | 0; 0.36 | **17.0; 21.4** | 1; 4 |
+| p99 in the second, seconds after the link's return | **1.99** | **5.76** | 1 |
+| p99 of sites without a backup | 0.49 | **19.2** | 1 |
+| p1 of fresh frames on the backup, % | 94 | **53** | 85 |
+| Median video rate on the backup, kbit/s | 131 | **113** | 130 |
 
 The mean time on thumbnails is under 0.05 s. At the second failure, at least five of 200 calls exceed 1 s. In the timelines of another draw, an epoch that began just as the uplink died cost such calls a second keyframe.
 
