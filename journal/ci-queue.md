@@ -115,3 +115,10 @@ The first version also claimed that a bug is caught as often as on a quiet host.
 - An aborted Go test runs no cleanup, so its temporary files and loop mounts stay. Its processes end with it.
 
 The shards omit no test: each takes every fourth line of `go test -list`, and one without a pass fails.
+
+### Runs with the aborts
+
+| Run on 25 cores | Result |
+|---|---|
+| Protected for 20 minutes, on a host that stole up to 57% | 423 of 424 jobs passed. The failure was [a real fault](flaky-tests.md#the-first-writers-of-a-new-s3-server), and no abort hid it |
+| Protected for 12 minutes, after which the host stole 50 to 73% for minutes | Six browser tests failed after the protection had ended: three file transfers timed out, two hidden tabs saw a stall, and one pitch was 7% high. In five of them over half of the job's CPU time was stolen, and in the sixth a core lost 540 ms of one second. The run was stopped |
