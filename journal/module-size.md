@@ -27,3 +27,16 @@ WebAssembly, and could not be compiled while it downloads.
 The scripts are now compressed too, the download starts before the token is fetched, and every file has an entity tag.
 Together, with a module that had meanwhile grown to 785 kB: 15.6 s with an empty cache, and 1.4 s after a reload.
 Clearing the tables that describe arguments to a traceback later saved 10 kB more.
+
+## The gzip file at its limit
+
+With group calls, tickets and recording, the module reached 1,495 of the permitted 1,500 kB with zlib. Of its code, the runtime has 284 kB and the wire format's codecs 159 kB.
+
+| Change | gzip, kB | Cost |
+|---|---|---|
+| Shared error functions in the generated decoders | 1,484 | Rewrites generated code |
+| No `protobuf` struct tags | 1,491, estimated | The same |
+| Zopfli, one iteration | 1,420 | 42 s for each build |
+| libdeflate, level 10 | 1,425 | 2 s for each build. Chosen |
+
+The module and its Brotli file are unchanged, so this helps only clients that do not accept Brotli.

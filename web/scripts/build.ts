@@ -4,12 +4,15 @@
 import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { copyFileSync, existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { brotliCompressSync, brotliDecompressSync, constants, gunzipSync, gzipSync } from "node:zlib";
+import { brotliCompressSync, brotliDecompressSync, constants, gunzipSync } from "node:zlib";
 import { build, type BuildOptions, type OnResolveResult, type PluginBuild } from "esbuild";
+import { gzip } from "libdeflate";
 import { ASSET_DIRECTORY, ENTRY_NAMES } from "./layout.js";
 import { stripModule } from "./strip-module.js";
 
 const MAX_COMPRESSED_MODULE_SIZE = 1_500_000;
+/** The first level at which libdeflate searches for an optimal parse. The file is 5% smaller than with zlib. */
+const GZIP_LEVEL = 10;
 /** Disabling inlining, except in SHA-256, saves 70 kB gzipped. See journal/browser-sdk.md. */
 const GO_FLAGS: string[] = [
   "-trimpath",
@@ -43,7 +46,7 @@ function buildModule(): Buffer {
     ENGINE_MODULE_SIZE: String(module.length),
     ENGINE_MODULE_DIGEST: JSON.stringify(createHash("sha256").update(module).digest("base64")),
   };
-  const compressed = gzipSync(module, { level: 9 });
+  const compressed = Buffer.from(gzip(module, GZIP_LEVEL));
   const summary = `engine.wasm has ${compressed.length} bytes gzipped, limit ${MAX_COMPRESSED_MODULE_SIZE}`;
   if (compressed.length > MAX_COMPRESSED_MODULE_SIZE) throw new Error(summary);
   console.error(summary);
@@ -55,7 +58,7 @@ async function embedCallPage(compressedModule: Buffer): Promise<void> {
   const modulePath = `${ASSET_DIRECTORY}/engine.wasm.gz`;
   const brotliPath = `${ASSET_DIRECTORY}/engine.wasm.br`;
   const module = gunzipSync(compressedModule);
-  // Versions of zlib compress differently, so an unchanged module is left alone.
+  // Versions of libdeflate compress differently, so an unchanged module is left alone.
   if (!existsSync(modulePath) || !gunzipSync(readFileSync(modulePath)).equals(module)) {
     writeFileSync(modulePath, compressedModule);
   }
