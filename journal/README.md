@@ -85,6 +85,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [A recording from immutable segments, assembled on request](recording.md)
 - [The device's buffer, which fills a recording's gaps](recording-buffer.md)
 - [The recording's buffer in a browser, and its player in the console](browser-recording.md)
+- [The SFU redacts each upload before it stores it](recording-redaction.md)
 - [A peer that cannot read its store](unknown-store.md)
 - [Application messages](application-messages.md)
 - [Go SDK: public types and file outcomes](go-sdk.md)

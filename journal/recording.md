@@ -88,7 +88,7 @@ After these fixes, 64,811 assemblies of randomly damaged uploads in the three co
 With real processes and SeaweedFS, once, the file had each of the 469 pictures around a kill and restart of the storage exactly once.
 
 An outage of 10 s after a stop or the experts' pause leaves 150 pictures in the uploaded segments, and a satellite link leaves 5 or 6 without an outage. No live segment had any.
-The device is told that the recording has stopped, and not when. The SFU that receives an upload lacks the pauses that its predecessors saw. So either filter needs a new message or state, and neither was built.
+The device is told that the recording has stopped, and not when. The SFU that receives an upload lacks the pauses that its predecessors saw. So either filter needs a new message or state; [the SFU now has that state](recording-redaction.md).
 
 The review repeated [the measurement of the live picture](recording-buffer.md) with its own patch of the simulation, on virtual time, with one expert behind an SFU.
 

@@ -2,6 +2,7 @@
 package catalogtest
 
 import (
+	"context"
 	"crypto/sha256"
 	"slices"
 	"testing"
@@ -18,11 +19,12 @@ import (
 // SessionID is that of the one sender.
 const SessionID = "survey.ana.leg"
 
-// NewUploads returns the receiver of the assignment with rank.
+// NewUploads returns the receiver of the assignment with rank. Like one of release 978e3fca, it redacts no segment.
 func NewUploads(bucket objectstore.Bucket, call catalog.CallKey, rank uint64) *catalog.Uploads {
 	return catalog.New(bucket).NewUploads(catalog.UploadConfig{
 		Call: call, SessionID: SessionID, Sender: catalog.Sender{ID: "ana", Name: "Ana", Role: "field"}, Rank: rank,
-		CheckAccess: func() error { return nil },
+		CheckAccess:   func() error { return nil },
+		RedactSegment: func(_ context.Context, _ *catalog.Segment, content []byte) ([]byte, error) { return content, nil },
 	})
 }
 

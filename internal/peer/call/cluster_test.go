@@ -95,8 +95,16 @@ func (c *cluster) changeCall(change *registry.CallChange) {
 	c.applyCommand(&registry.Command{ChangeCall: change})
 }
 
+// getUnixTimeMs is the wall clock of testing/synctest in a cluster with files, because an SFU compares that with the registry's times.
+func (c *cluster) getUnixTimeMs() int64 {
+	if c.bucket != nil {
+		return time.Now().UnixMilli()
+	}
+	return 1 + c.Now().Milliseconds()
+}
+
 func (c *cluster) applyCommand(command *registry.Command) registry.Result {
-	command.TimeMs = 1 + c.Now().Milliseconds()
+	command.TimeMs = c.getUnixTimeMs()
 	result := c.registry.Apply(command.Encode()).(registry.Result)
 	if c.getCall().GetHasOutdatedLegs() {
 		c.changeCall(&registry.CallChange{UpdateLegs: true})
@@ -123,7 +131,7 @@ func (c *cluster) sendUpdate(s *socket) {
 
 func (c *cluster) handleMessage(s *socket, message *wire.ClientMessage) {
 	if message.Ping != 0 {
-		s.deliver(&wire.ServerMessage{Pong: message.Ping, PongTimeMs: 1 + c.Now().Milliseconds(), PongClockOffsetMs: new(int64), PongClockId: 1})
+		s.deliver(&wire.ServerMessage{Pong: message.Ping, PongTimeMs: c.getUnixTimeMs(), PongClockOffsetMs: new(int64), PongClockId: 1})
 	}
 	if c.isFrozen {
 		return

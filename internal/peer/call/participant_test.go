@@ -90,9 +90,13 @@ func (c *cluster) startDevice(id string, machine host, instance *wire.Instance, 
 	c.changeCall(&registry.CallChange{AddParticipant: record})
 	issued, err := c.IssueLegToken(context.Background(), id, record.Role)
 	require.NoError(c.t, err)
+	var clockOriginMs int64
+	if c.bucket != nil {
+		clockOriginMs = c.getUnixTimeMs() - machine.Now().Milliseconds()
+	}
 	p := &participant{id: id, chat: map[string][]uint64{}, references: map[wire.StreamID]time.Duration{}, peer: machine.startPeer(engine.Config{
 		Role: record.Role, Token: issued, Video: engine.VideoConfig{MaxBitrate: 600_000},
-		Instance: instance, State: state,
+		Instance: instance, State: state, ClockOriginMs: clockOriginMs,
 	})}
 	p.device.AnnounceFeatures(wire.FeatureSpeakers)
 	p.onFrame, p.onMessage, p.onStop = p.showFrame, p.readMessage, func() { p.isStopped = true }

@@ -192,13 +192,14 @@ func TestInstanceThatStartsOfflineKeepsNothingOfAnEarlierPauseOrMute(t *testing.
 }
 
 func TestOperatorsEndDuringAnOutageKeepsTheOutage(t *testing.T) {
-	runRecordedCall(t, recordingOptions{access: cellular}, func(_ *testing.T, c *recordedCall) {
+	runRecordedCall(t, recordingOptions{access: cellular}, func(t *testing.T, c *recordedCall) {
 		start, end := c.runOutage(20 * time.Second)
 		c.changeCall(&registry.CallChange{End: true})
 		c.runOutage(10 * time.Second)
 		c.waitForFieldStop()
 		all, _ := c.readStoredMedia()
-		c.requireFilledOutage(all, start, end)
+		require.Empty(t, c.listLostPictures(all, start, end))
+		require.Empty(t, selectTimes(slices.Concat(all.pictures, all.speech), end+frameInterval, c.Now()))
 	})
 }
 

@@ -2,6 +2,7 @@ package assembly
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 	"time"
@@ -38,6 +39,14 @@ func newEventLog() *eventLog {
 		participants: map[string]recording.Participant{}, pauses: map[string]spanSet{}, mutes: map[string]spanSet{},
 		labels: map[trackKey]string{}, chat: []catalog.ChatMessage{}, isChatKnown: map[[2]string]bool{},
 	}
+}
+
+// parseEvent returns the zero value unless record is a valid event.
+func parseEvent(record recording.Record) (event recording.Event) {
+	if record.Kind != recording.KindEvent || json.Unmarshal(record.Payload, &event) != nil {
+		return recording.Event{}
+	}
+	return event
 }
 
 func (l *eventLog) addEvent(instant time.Duration, participantID string, event recording.Event) {
@@ -100,8 +109,12 @@ func (l *eventLog) getUploadBounds(segment *catalog.Segment) span {
 // allowsUpload applies what an offline device has not known: a stop, its removal, and the pause of the experts.
 // The device has applied its own pause and mute, whose times at an SFU are late.
 func (l *eventLog) allowsUpload(segment *catalog.Segment, kind recording.Kind, instant time.Duration) bool {
-	return l.getUploadBounds(segment).contains(instant) && l.periods.contains(instant) &&
-		(kind != recording.KindFrame || !l.pauses[""].contains(instant))
+	return l.getUploadBounds(segment).contains(instant) && l.continuesRecording(kind, span{instant, instant})
+}
+
+// continuesRecording reports whether the records of kind are recorded throughout checked.
+func (l *eventLog) continuesRecording(kind recording.Kind, checked span) bool {
+	return l.periods.covers(checked) && (kind != recording.KindFrame || !l.pauses[""].overlaps(checked))
 }
 
 // listParticipants returns those who have joined, in that order.

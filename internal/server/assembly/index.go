@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"iter"
 	"slices"
 	"time"
@@ -111,13 +110,16 @@ func iterateRecords(segment *catalog.Segment, content []byte, current *recording
 	}
 }
 
-// buildIndex takes the live segments first, each writer's in order, because their events limit the uploaded ones.
-func buildIndex(ctx context.Context, store Store, segments []*catalog.Segment) (*index, error) {
-	x := &index{
+func newIndex() *index {
+	return &index{
 		events: newEventLog(), runs: map[trackKey][]*run{}, chains: map[chainKey]*run{},
 		origins: map[string][]time.Duration{}, firstOrigins: map[deviceKey]time.Duration{},
 	}
-	reader := newSegmentReader(ctx, store, segments)
+}
+
+// buildIndex takes the live segments first, each writer's in order, because their events limit the uploaded ones.
+func buildIndex(ctx context.Context, store Store, segments []*catalog.Segment) (*index, error) {
+	x, reader := newIndex(), newSegmentReader(ctx, store, segments)
 	for segmentIndex, segment := range segments {
 		content, err := reader.readSegment(segmentIndex)
 		if err != nil {
@@ -161,8 +163,8 @@ func (x *index) addSegment(segment *catalog.Segment, content []byte) {
 			x.events.addSpan(segment, record, span{instant, origin + record.GetSpanEnd()})
 			x.elementCount++
 		case recording.KindEvent:
-			if event := (recording.Event{}); !segment.IsUploaded() && json.Unmarshal(record.Payload, &event) == nil {
-				x.events.addEvent(instant, record.source.ParticipantID, event)
+			if !segment.IsUploaded() {
+				x.events.addEvent(instant, record.source.ParticipantID, parseEvent(record.Record))
 			}
 		default:
 		}

@@ -37,9 +37,15 @@ func (s spanSet) findFirst(instant time.Duration) int {
 	return index
 }
 
-func (s spanSet) contains(instant time.Duration) bool {
-	index := s.findFirst(instant)
-	return index < len(s) && s[index].contains(instant)
+// covers reports whether one span has all of other.
+func (s spanSet) covers(other span) bool {
+	index := s.findFirst(other.end)
+	return index < len(s) && s[index].start <= other.start
+}
+
+func (s spanSet) overlaps(other span) bool {
+	index := s.findFirst(other.start)
+	return index < len(s) && s[index].start <= other.end
 }
 
 // addSpan may modify s.

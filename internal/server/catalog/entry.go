@@ -112,7 +112,7 @@ func (c *Catalog) AddEntry(ctx context.Context, call CallKey, entry *Entry) erro
 		return err
 	}
 	if entry.Kind == kindSegment {
-		return c.createOnce(ctx, call.formatPrefix()+uploadedDirectory+entry.ID.String()+entrySuffix, encoded)
+		return c.createOnce(ctx, formatUploadedKey(call, entry.ID), encoded)
 	}
 	return c.createOnce(ctx, FileKey{call, entry.ID}.formatKey(entrySuffix), encoded)
 }

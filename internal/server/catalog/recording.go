@@ -22,7 +22,10 @@ const (
 	recordingDirectory = "recording/"
 	liveDirectory      = recordingDirectory + "live/"
 	uploadedDirectory  = recordingDirectory + "uploaded/"
+	contentDirectory   = recordingDirectory + "content/"
 	outputDirectory    = recordingDirectory + "output/"
+	// timelineDirectory is needed only while uploads can arrive.
+	timelineDirectory = internalPrefix + "timeline/"
 	// deletedWriterDirectory has a tombstone for each writer of a deleted recording. It hides the segments that the writer stores later.
 	deletedWriterDirectory = internalPrefix + "deleted-writers/"
 )
@@ -35,12 +38,16 @@ const assemblyVersion = 2
 
 // AddLiveSegment stores the segment with number of one writer, who stores them in order from 0. It is safe to repeat.
 func (c *Catalog) AddLiveSegment(ctx context.Context, call CallKey, writerID string, number int, content []byte) error {
+	return c.addWriterObject(ctx, call, liveDirectory+writerID, number, content)
+}
+
+func (c *Catalog) addWriterObject(ctx context.Context, call CallKey, directory string, number int, content []byte) error {
 	if number == 0 {
 		if err := c.MarkOpen(ctx, call); err != nil {
 			return err
 		}
 	}
-	return c.createOnce(ctx, fmt.Sprintf("%s%s%s/%09d", call.formatPrefix(), liveDirectory, writerID, number), content)
+	return c.createOnce(ctx, fmt.Sprintf("%s%s/%09d", call.formatPrefix(), directory, number), content)
 }
 
 // formatWriterTombstone returns "" unless key is that of a live segment.
@@ -72,6 +79,11 @@ type Segment struct {
 
 // IsUploaded is false for a segment that an SFU has written.
 func (s *Segment) IsUploaded() bool { return s.writerID == "" }
+
+// GetKey returns that of the content in the bucket.
+func (s *Segment) GetKey() string { return s.key }
+
+func (s *Segment) isOversized() bool { return s.Size > recording.MaxSegmentSize }
 
 // Follows reports whether the frames of s may refer to those of previous.
 func (s *Segment) Follows(previous *Segment) bool {
@@ -136,7 +148,7 @@ func (c *Catalog) ListSegments(ctx context.Context, listing *RecordingListing) (
 	for _, entry := range entries {
 		segments = append(segments, &Segment{key: entry.Key, Size: int64(entry.Size), SenderID: entry.Sender.ID, StoredAt: entry.StoredAt})
 	}
-	return slices.DeleteFunc(segments, func(segment *Segment) bool { return segment.Size > recording.MaxSegmentSize }), err
+	return slices.DeleteFunc(segments, (*Segment).isOversized), err
 }
 
 // ReadSegment returns the whole content.
@@ -158,7 +170,7 @@ func (c *Catalog) DeleteRecordings(ctx context.Context, callID string) (callCoun
 		if isRecording {
 			calls[call], tombstones[formatWriterTombstone(key)] = true, true
 		}
-		return !isRecording
+		return !isRecording && !strings.HasPrefix(rest, timelineDirectory)
 	})
 	entries, readErr := c.readEntriesAt(ctx, uploadedKeys)
 	var contentKeys []string

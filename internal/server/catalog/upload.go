@@ -24,6 +24,8 @@ type UploadConfig struct {
 	Rank uint64
 	// CheckAccess precedes the first request, and holds the transfers while it fails.
 	CheckAccess func() error
+	// RedactSegment returns what may be stored of the content of a recording's segment, which is not larger.
+	RedactSegment func(ctx context.Context, upload *Segment, content []byte) ([]byte, error)
 }
 
 // Uploads has the methods of a store.Session for incoming files. It takes the fence when a transfer first needs
@@ -76,7 +78,12 @@ func (u *Uploads) OpenFile(epoch wire.Epoch, id wire.TransferID, info *wire.File
 		return nil, nil, err
 	}
 	file, durable, err := session.OpenFile(epoch, id, info)
-	return &uploadedFile{file, u, id, info}, durable, err
+	if uploaded := (&uploadedFile{file, u, id, info}); info.MimeType == recording.MIMEType {
+		file = uploadedSegment{uploaded}
+	} else {
+		file = uploaded
+	}
+	return file, durable, err
 }
 
 // RemoveFile is that of store.Session.
@@ -114,7 +121,11 @@ type uploadedFile struct {
 
 // reserveReadBuffer waits for the memory with which the whole file is read.
 func (f *uploadedFile) reserveReadBuffer() (release func()) {
-	size, buffers := int64(min(f.info.Size, objectstore.MaxReadBufferSize)), f.uploads.catalog.readBuffers
+	return f.reserveMemory(min(f.info.Size, objectstore.MaxReadBufferSize))
+}
+
+func (f *uploadedFile) reserveMemory(requestedSize uint64) (release func()) {
+	size, buffers := int64(min(requestedSize, maxReadBufferTotal)), f.uploads.catalog.readBuffers
 	if buffers.Acquire(f.uploads.ctx, size) != nil {
 		// The next request fails too.
 		return func() {}
@@ -137,16 +148,20 @@ func (f *uploadedFile) Publish(epoch wire.Epoch) (key string, err error) {
 	if key, err = f.File.Publish(epoch); err != nil {
 		return "", err
 	}
-	kind := KindFile
-	if f.info.MimeType == recording.MIMEType {
-		kind = kindSegment
-	}
-	return key, objectstore.WrapBucketError(u.catalog.AddEntry(u.ctx, u.config.Call, &Entry{
+	entry := f.buildEntry(KindFile)
+	entry.Key = key
+	return key, objectstore.WrapBucketError(u.catalog.AddEntry(u.ctx, u.config.Call, entry))
+}
+
+// buildEntry leaves Key empty.
+func (f *uploadedFile) buildEntry(kind string) *Entry {
+	u := f.uploads
+	return &Entry{
 		ID: DeriveFileID(u.config.SessionID, f.id), Kind: kind, CallID: u.config.Call.ID,
 		Name: f.info.Name, Directory: f.info.Directory, OriginalName: f.info.OriginalName, MIMEType: f.info.MimeType,
 		Metadata: f.info.Metadata, Size: f.info.Size, SHA256: hex.EncodeToString(f.info.Digest),
-		Sender: u.config.Sender, SessionID: u.config.SessionID, StoredAt: time.Now().UTC().Truncate(time.Millisecond), Key: key,
-	}))
+		Sender: u.config.Sender, SessionID: u.config.SessionID, StoredAt: time.Now().UTC().Truncate(time.Millisecond),
+	}
 }
 
 // callBucket is the part of a bucket below prefix. Its requests end with ctx, and its locations are keys of the whole bucket.

@@ -41,6 +41,8 @@ func (l *leg) buildStore() legStore {
 	return legStore{c.server.storage.catalog.NewUploads(catalog.UploadConfig{
 		Call: c.files.key, SessionID: participant.SessionId, Rank: c.files.rank, CheckAccess: c.server.storage.checkAccess,
 		Sender: catalog.Sender{ID: participant.Id, Name: participant.Name, Role: strings.ToLower(participant.Role.String())},
+
+		RedactSegment: c.recording.redactSegment,
 	}), c.sequence}
 }
 

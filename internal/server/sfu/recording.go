@@ -11,6 +11,7 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/peer/recording"
+	"github.com/galewright/galewright/internal/server/assembly"
 	"github.com/galewright/galewright/internal/server/sfu/forwarding"
 	"github.com/galewright/galewright/internal/server/sfu/recorder"
 	"github.com/galewright/galewright/internal/wire"
@@ -43,6 +44,10 @@ type callRecording struct {
 	retryAt   time.Duration
 	// servedAt is the newest time at which the call had a leg.
 	servedAt time.Duration
+	// redactor is nil until the first upload.
+	redactor *assembly.Redactor
+	// takeoverAt is the Unix time at which this SFU has got a running recording, and 0 once it knows whether the experts had paused.
+	takeoverAt time.Duration
 }
 
 // sentStatus is the newest recording.Status of one leg.
@@ -69,9 +74,13 @@ func (r *callRecording) handleRecordLocked() {
 		r.recorder.InterruptStreams()
 		r.notices.Reset()
 		r.noticeSequence = sequence
+		// An assignment has no leg before its first record, and a call's first assignment has the sequence 1.
+		if len(c.legs) > 0 || c.sequence == 1 {
+			return
+		}
+		r.takeoverAt = getUnixTime()
 		for _, participant := range c.record.Participants {
-			// An assignment has no leg before its first record, and a call's first assignment has the sequence 1.
-			if participant.IsPresent() && len(c.legs) == 0 && c.sequence > 1 {
+			if participant.IsPresent() {
 				r.notices.AssumeSent(participant.Id)
 			}
 		}
@@ -177,7 +186,7 @@ func (r *callRecording) listSpansLocked() (spans []recorder.Span) {
 		}
 	}
 	if forwarding.AreExpertsPaused(members) {
-		spans = append(spans, recorder.Span{Kind: recording.KindPause})
+		spans = append(spans, recorder.ExpertsPause)
 	}
 	return spans
 }
@@ -191,7 +200,9 @@ func (r *callRecording) advanceLocked() {
 	if r.needsDescriptionLocked() && r.recorder.AddEvent(unixNow, "", recording.Event{Call: r.describeCallLocked()}) {
 		r.describedVersion = c.record.Version
 	}
-	r.recorder.SetSpans(unixNow, r.listSpansLocked())
+	spans := r.listSpansLocked()
+	r.backdatePauseLocked(unixNow, spans)
+	r.recorder.SetSpans(unixNow, spans)
 	for _, l := range c.listAllLegsLocked() {
 		r.servedAt = now
 		r.sendStatusLocked(now, l)
@@ -214,6 +225,9 @@ func (r *callRecording) storeSegment(segment *recorder.Segment) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.server.ctx), segmentWriteTimeout)
 	defer cancel()
 	err := c.server.storage.checkAccess()
+	if err == nil && len(segment.Timeline) > 0 {
+		err = c.server.storage.catalog.AddTimeline(ctx, c.files.key, r.writerID, segment.Number, segment.Timeline)
+	}
 	if err == nil {
 		err = c.server.storage.catalog.AddLiveSegment(ctx, c.files.key, r.writerID, segment.Number, segment.Content)
 	}

@@ -152,6 +152,22 @@ func (f *file) readContent(consume func(io.Reader) error) error {
 	return WrapBucketError(err)
 }
 
+// ReadContent returns the verified bytes of opened, which is a complete and unpublished file of a [Store].
+func ReadContent(opened store.File) ([]byte, error) {
+	f := opened.(*file)
+	content := bytes.NewBuffer(make([]byte, 0, f.info.Size+bytes.MinRead))
+	err := f.runAsWriter(func() error {
+		if err := f.log.checkOwner(); err != nil {
+			return err
+		}
+		return f.readContent(func(reader io.Reader) error {
+			_, err := content.ReadFrom(reader)
+			return err
+		})
+	})
+	return content.Bytes(), err
+}
+
 func (f *file) Verify() error {
 	return f.runAsWriter(func() error {
 		if findRecord(f.listRecords(), kindLocation) != nil {

@@ -28,8 +28,9 @@ type Sender struct {
 
 // device is one instance of a participant.
 type device struct {
-	source  recording.Source
-	streams map[streamKey]*stream
+	// timelineSource is the newest source that a timeline has.
+	source, timelineSource recording.Source
+	streams                map[streamKey]*stream
 	// unreported holds the durable intervals that no status has had.
 	unreported []recording.StoredInterval
 }
@@ -82,7 +83,12 @@ func (r *Recorder) findStream(sender Sender, key streamKey) (*device, *stream) {
 
 // addMedia returns false if record has a false time, or the backlog has reached maxBacklog.
 func (r *Recorder) addMedia(now time.Duration, d *device, record recording.Record, maxBacklog int) bool {
-	return (d.source.ClockOrigin+record.Time-now).Abs() <= maxCaptureAge && r.addRecord(now, d.source, record, maxBacklog)
+	isAdded := (d.source.ClockOrigin+record.Time-now).Abs() <= maxCaptureAge && r.addRecord(now, d.source, record, maxBacklog)
+	if isAdded && d.timelineSource != d.source {
+		record.Payload = nil
+		r.open.Timeline, d.timelineSource = appendSourcedRecord(r.open.Timeline, d.source, record), d.source
+	}
+	return isAdded
 }
 
 // extendInterval follows the addition of a record with the capture time s.end.

@@ -25,6 +25,9 @@ type Segment struct {
 	// Number counts the segments of one Recorder from 0.
 	Number  int
 	Content []byte
+	// Timeline is a segment with what an SFU needs of Content to redact uploads: the versions of the call, the
+	// experts' pauses, and one record without a payload for each clock. It may be empty, except in the first segment.
+	Timeline []byte
 	// intervals holds what is durable with it.
 	intervals []ownedInterval
 	// firstFrameAt is the earliest capture time of each device's video in it.
@@ -70,6 +73,9 @@ func (r *Recorder) addRecord(now time.Duration, source recording.Source, record 
 	}
 	r.open.Content = recording.AppendRecord(r.open.Content, record)
 	r.backlog += len(r.open.Content) - previousSize
+	if r.open.Number == 0 && previousSize == 0 {
+		r.open.Timeline = []byte(recording.Magic)
+	}
 	return true
 }
 
@@ -79,8 +85,17 @@ func (r *Recorder) closeSegment() {
 
 // AddEvent returns false if the backlog is full. participantID may be "".
 func (r *Recorder) AddEvent(now time.Duration, participantID string, event recording.Event) bool {
+	source, record := recording.Source{ParticipantID: participantID}, buildEventRecord(now, event)
+	isAdded := r.addRecord(now, source, record, maxTotalBacklog)
+	if isAdded && event.Call != nil {
+		r.open.Timeline = appendSourcedRecord(r.open.Timeline, source, record)
+	}
+	return isAdded
+}
+
+func buildEventRecord(now time.Duration, event recording.Event) recording.Record {
 	encoded, _ := json.Marshal(event) // Strings and integers have no failure case.
-	return r.addRecord(now, recording.Source{ParticipantID: participantID}, recording.Record{Kind: recording.KindEvent, Time: now, Payload: encoded}, maxTotalBacklog)
+	return recording.Record{Kind: recording.KindEvent, Time: now, Payload: encoded}
 }
 
 // SetSpans takes the pauses and mutes that hold at now. It runs several times in each SegmentDuration.
@@ -88,17 +103,20 @@ func (r *Recorder) SetSpans(now time.Duration, current []Span) {
 	for span, start := range r.spans {
 		continues := slices.Contains(current, span)
 		isDue := !continues || now-start >= SegmentDuration
-		if !isDue || !r.addRecord(now, recording.Source{ParticipantID: span.ParticipantID}, recording.BuildSpan(span.Kind, start, now), maxTotalBacklog) {
+		if !isDue {
 			continue
+		}
+		source, record := recording.Source{ParticipantID: span.ParticipantID}, recording.BuildSpan(span.Kind, start, now)
+		if !r.addRecord(now, source, record, maxTotalBacklog) {
+			continue
+		} else if span == ExpertsPause {
+			r.open.Timeline = appendSourcedRecord(r.open.Timeline, source, record)
 		}
 		delete(r.spans, span)
 	}
 	for _, span := range current {
 		if _, isKnown := r.spans[span]; !isKnown {
-			if r.spans == nil {
-				r.spans = map[Span]time.Duration{}
-			}
-			r.spans[span] = now
+			r.BeginSpan(now, span)
 		}
 	}
 }
