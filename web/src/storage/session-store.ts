@@ -4,7 +4,12 @@ import { ignoreStorageFailure, logFailure } from "./errors.js";
 import { FileStore } from "./file-store.js";
 import { getLockName, getTakeoverLockName } from "./layout.js";
 import { reclaimLegacySpace } from "./legacy-entries.js";
-import { IDLE_RETENTION_MS, removeIdleSessions } from "./reclamation.js";
+import {
+  IDLE_RETENTION_MS,
+  RECORDING_RETENTION_MS,
+  removeExpiredRecordings,
+  removeIdleSessions,
+} from "./reclamation.js";
 import { StateStore, type InstanceRecord, type VersionedState } from "./state-store.js";
 
 const USE_TIME_INTERVAL_MS = 3_600_000;
@@ -92,7 +97,9 @@ export class SessionStore {
   }
 
   private startMaintenance(): void {
-    removeIdleSessions(IDLE_RETENTION_MS).catch(logFailure("remove idle sessions"));
+    removeExpiredRecordings(RECORDING_RETENTION_MS)
+      .then((): Promise<void> => removeIdleSessions(IDLE_RETENTION_MS))
+      .catch(logFailure("remove idle sessions"));
     reclaimLegacySpace(LEGACY_LOG_RETENTION_MS).catch(logFailure("reclaim the space of an earlier release"));
     setInterval(
       (): void => void this.state.saveRecord().catch(logFailure("record the time of use")),

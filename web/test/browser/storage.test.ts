@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { gunzipSync } from "node:zlib";
 import type { Page } from "puppeteer-core";
+import { getChunkEntryName } from "../../src/storage/recording-chunks.js";
 import type { Role, Statistics, Transfer } from "../../src/index.js";
 import type { StorageImage } from "../pages/storage-image.js";
 import {
@@ -264,6 +265,24 @@ describe("browser storage", PARALLEL, (): void => {
         await waitForExpression(page, "navigator.locks.query().then(({ held }) => held.length === 0)");
         assert.deepEqual(await listKeysAfter(3_600_000), ["expert.empty", "expert.upgrade"]);
         assert.deepEqual(await listKeysAfter(0), ["expert.upgrade"]);
+      },
+      { withoutNodes: true },
+    ));
+
+  test("the recording's buffer expires in a closed and idle session, whose other files stay", (): Promise<void> =>
+    Environment.run(
+      async (environment: Environment): Promise<void> => {
+        environment.sessionId = "upgrade";
+        await restoreImage(await environment.openTab("expert", BLANK_URL), OLD_STORAGE.expert);
+        const page = await connectSdkPage(environment, "expert");
+        await page.evaluate(`writeEntry("expert.upgrade", "${getChunkEntryName("1-2-0-0-2-0-4")}", "GWR1")`);
+        const countFilesAfter = (retentionMs: number): Promise<unknown> =>
+          page.evaluate(`removeExpiredRecordings(${retentionMs}).then(listStorage).then((names) => names.length)`);
+        assert.equal(await countFilesAfter(0), 5);
+        await page.goto(`${BLANK_URL}?closed`);
+        await page.waitForFunction("navigator.locks.query().then(({ held }) => held.length === 0)");
+        assert.equal(await countFilesAfter(3_600_000), 5);
+        assert.equal(await countFilesAfter(0), 4);
       },
       { withoutNodes: true },
     ));

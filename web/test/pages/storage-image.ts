@@ -15,6 +15,7 @@ export interface StorageImage {
 
 declare global {
   var removeIdleSessions: typeof reclamation.removeIdleSessions;
+  var removeExpiredRecordings: typeof reclamation.removeExpiredRecordings;
   var listOpenTimes: typeof stateStore.listOpenTimes;
   /** Replaces the stored bytes of all incoming files with zeros, and returns the number of changed records. */
   var damageStoredChunks: () => Promise<number>;
@@ -37,6 +38,7 @@ async function openTopDirectory(): Promise<FileSystemDirectoryHandle> {
 }
 
 globalThis.removeIdleSessions = reclamation.removeIdleSessions;
+globalThis.removeExpiredRecordings = reclamation.removeExpiredRecordings;
 globalThis.listOpenTimes = stateStore.listOpenTimes;
 
 globalThis.damageStoredChunks = async (): Promise<number> => {
