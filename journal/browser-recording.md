@@ -37,6 +37,14 @@ Those heavier runs also listed 0.5 s as `lost` once, and twice the 2 s between t
   wait, and the test failed in 1 of 21 runs. It now waits for the camera's chunks. Another of those runs never became healthy, at a load average of 220.
 - A notice of two sentences covered the picture on a screen of 320×560.
 
+## Metered connections
+
+The page marked no uplink, so it uploaded on cellular links. Marking a cellular uplink `metered` would also have held the user's photos and changed the choice of routes,
+so the recording has its own list of uplinks. A blocklist would upload before the page has classified a route, and wherever the browser says nothing. So it is an allowlist that starts empty.
+The price is that Firefox always needs a click, and a technician who ignores the notice loses the outage. `effectiveType` describes speed, not cost, and is not used.
+
+Chromium on Linux named the test's interface `ethernet`. The cellular case was tested with a replaced `navigator.connection.type`, and the ICE costs with the constants of libwebrtc's `network_constants.h`: no phone and no Safari was run.
+
 ## The console
 
 A media element cannot send an API key. A key in the URL would reach logs, and a cookie or a signed URL would be a second kind of credential. So the console

@@ -25,3 +25,13 @@ declare class Go {
   readonly importObject: WebAssembly.Imports;
   run(instance: WebAssembly.Instance): Promise<void>;
 }
+
+/** Only Chromium has it, and `type` only on Android and ChromeOS. */
+interface NetworkInformation extends EventTarget {
+  readonly type?: string;
+  readonly saveData?: boolean;
+}
+
+interface Navigator {
+  readonly connection?: NetworkInformation;
+}

@@ -90,6 +90,8 @@ export interface Status {
   isRecorded: boolean;
   /** The bytes of the recording that a technician's page has yet to upload. They need it to stay open. */
   recordingBacklogSize: number;
+  /** True while those bytes wait, because the connection is metered or the browser does not say. Ask the user. */
+  isRecordingBacklogMetered: boolean;
   /** Names the cause of a problem or of the session's end, if it is known. */
   detail: string;
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galewright/galewright/internal/peer/backfill"
 	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/platform/clock"
@@ -60,6 +61,12 @@ func (d *Device) OpenRecordingBuffer(_ time.Duration, names []string, maxSize in
 	}
 	d.recording.buffer.SetSession(primary.GetRecordingState().SessionCreatedAtMs)
 	primary.SetUploadsPending(!d.recording.buffer.IsEmpty())
+}
+
+// SetRecordingUplinks selects the uplinks for the buffer's uploads, which only the primary leg carries.
+func (d *Device) SetRecordingUplinks(uplinks dataplane.RecordingUplinks) {
+	d.AsDeviceLeg().SetRecordingUplinks(uplinks)
+	d.primary.hasEvent = true
 }
 
 // isBuffering is false on a direct leg, whose media no SFU may get.
@@ -180,5 +187,6 @@ func (d *Device) describeRecording(status *engine.Status) {
 	state := d.AsDeviceLeg().GetRecordingState()
 	if status.IsRecorded = state.IsRecorded && state.IsInCall; d.recording.buffer != nil {
 		status.RecordingBacklogSize = d.recording.buffer.GetMissingSize()
+		status.IsRecordingBacklogMetered = state.IsUploadMetered && status.RecordingBacklogSize > 0
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/harness/catalogtest"
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/recording"
 	"github.com/galewright/galewright/internal/server/registry"
@@ -151,6 +152,28 @@ func TestBackfillWaitsOnAMeteredUplinkAndOutlastsAnOperatorsEnd(t *testing.T) {
 		all, _ := c.readStoredMedia()
 		c.requireFilledOutage(all, start, end)
 	})
+}
+
+func TestBackfillUsesOnlyTheNamedUplinksUntilTheUserAllowsAll(t *testing.T) {
+	for _, released := range []dataplane.RecordingUplinks{{IsRestricted: true, Names: []string{"eth0"}}, {IsRestricted: true, IncludesMetered: true}} {
+		runRecordedCall(t, recordingOptions{access: cellular}, func(t *testing.T, c *recordedCall) {
+			setUplinks := func(uplinks dataplane.RecordingUplinks) {
+				c.field.handleEvent(func(time.Duration) { c.field.device.SetRecordingUplinks(uplinks) })
+			}
+			setUplinks(dataplane.RecordingUplinks{IsRestricted: true, Names: []string{"wlan0"}})
+			start, end := c.runOutage(10 * time.Second)
+			c.RunFor(30 * time.Second)
+			require.Zero(t, c.field.device.GetStatistics(c.field.Now()).AcknowledgedBytes)
+			require.True(t, c.field.status.IsRecordingBacklogMetered)
+
+			setUplinks(released)
+			c.RunFor(time.Second)
+			require.False(t, c.field.status.IsRecordingBacklogMetered)
+			c.finishCall()
+			all, _ := c.readStoredMedia()
+			c.requireFilledOutage(all, start, end)
+		})
+	}
 }
 
 func TestLeaveWithAGapOnAMeteredUplinkStatesTheCauseAndOutlastsAClose(t *testing.T) {

@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -15,6 +16,8 @@ type RecordingState struct {
 	// IsPaused and IsMuted are the local user's choices.
 	IsPaused, IsMuted  bool
 	SessionCreatedAtMs int64
+	// IsUploadMetered is true while an upload waits for an uplink that is not metered.
+	IsUploadMetered bool
 }
 
 // GetRecordingState returns the current state.
@@ -24,6 +27,7 @@ func (l DeviceLeg) GetRecordingState() RecordingState {
 		IsRecorded: e.state.IsRecorded, IsInCall: e.lifecycle == running && !hasLeft(e),
 		CanUpload: e.lifecycle == running && e.authority.GetGeneration() != 0 && !e.inherited.isUnchecked,
 		IsPaused:  local.VideoPaused, IsMuted: local.Muted, SessionCreatedAtMs: e.state.SessionCreatedAtMs,
+		IsUploadMetered: e.plane.GetTransfers().Sender.IsBackgroundMetered(),
 	}
 }
 
@@ -38,6 +42,11 @@ func (l DeviceLeg) SetRecorded(isRecorded bool) {
 // SetUploadsPending states whether the device may still offer uploads for the recording, which a leave then waits for.
 func (l DeviceLeg) SetUploadsPending(isPending bool) {
 	l.engine.departure.hasPendingUploads = isPending
+}
+
+// SetRecordingUplinks is dataplane.Plane.SetRecordingUplinks.
+func (l DeviceLeg) SetRecordingUplinks(uplinks dataplane.RecordingUplinks) {
+	l.engine.plane.SetRecordingUplinks(uplinks)
 }
 
 // GetInstanceID returns wire.Instance.Id.

@@ -3,6 +3,8 @@
 export interface RecordingInputs {
   /** Follows the engine's creation. `maxSize` is in bytes. */
   openRecordingBuffer(chunkNames: string[], maxSize: number): void;
+  /** Only the uplinks with `names` carry the uploads, unless `includesMetered`. */
+  setRecordingUplinks(names: string[], includesMetered: boolean): void;
   /** Answers `startUpload`. `digest` is the SHA-256 of the chunks, or empty if they are unreadable. */
   offerRecording(locator: string, digest: Uint8Array): void;
 }

@@ -142,5 +142,6 @@ export function buildLocalStatus(status: Status["status"], reason: Status["reaso
     usesSfu: false,
     isRecorded: false,
     recordingBacklogSize: 0,
+    isRecordingBacklogMetered: false,
   };
 }

@@ -84,6 +84,8 @@ export interface Session {
   /** Sets the cost of an uplink that `getStatistics` names, for this instance. The default is "unmetered". */
   setUplinkCost(uplink: string, cost: UplinkCost): Promise<void>;
   setMeteredFilesAllowed(allowed: boolean): Promise<void>;
+  /** Passes the user's consent, for this instance, to upload the recording while `status.isRecordingBacklogMetered`. */
+  setMeteredRecordingAllowed(allowed: boolean): Promise<void>;
 
   setMuted(muted: boolean): Promise<void>;
   /** Video flows only while neither user has paused it. */

@@ -30,6 +30,7 @@ import { AudioGraph } from "../media/audio-graph.js";
 import { validateTrackId } from "../media/page-tracks.js";
 import { PageVideo } from "../media/page-video.js";
 import { createLaneSource, type LaneSource } from "../paths/lane-source.js";
+import { RecordingUplinks } from "../paths/metering.js";
 import { PathSet } from "../paths/path-set.js";
 import { detectUnilateralRestart } from "../paths/restart.js";
 import { compileEngine } from "./engine-download.js";
@@ -52,6 +53,7 @@ export class WorkerSession implements Session {
   private readonly files: SessionFiles;
   private readonly audio = new AudioGraph();
   private readonly paths: PathSet;
+  private readonly recordingUplinks = new RecordingUplinks(this.driver.setRecordingUplinks);
   readonly remoteStream = new MediaStream([this.audio.getRemoteTrack()]);
   private readonly video = new PageVideo(this.driver.video, this.remoteStream, (): Status =>
     this.state.getCameraStatus(),
@@ -81,6 +83,7 @@ export class WorkerSession implements Session {
       isStandardsOnly,
       acceptsUnilateralRestart: isStandardsOnly ? Promise.resolve(false) : detectUnilateralRestart(),
       createLaneSource: (): LaneSource => createLaneSource(this.audio, isStandardsOnly),
+      recordingUplinks: this.recordingUplinks,
     });
     if (role === "expert" && !options.video?.disabled) this.remoteStream.addTrack(this.video.display.track);
     expose(this.buildPageApi(), this.engineWorker);
@@ -211,6 +214,10 @@ export class WorkerSession implements Session {
     return this.awaitCall(this.driver.setMeteredFilesAllowed(allowed));
   }
 
+  setMeteredRecordingAllowed(allowed: boolean): Promise<void> {
+    return this.awaitCall(this.recordingUplinks.setMeteredAllowed(allowed));
+  }
+
   getPictureAge(trackId: number = this.state.getMainTrackId()): number | null {
     return this.video.findPlayback(trackId)?.players.getPictureAge() ?? null;
   }
@@ -304,6 +311,7 @@ export class WorkerSession implements Session {
     this.recordClosure?.();
     this.watchdog.close();
     this.paths.close();
+    this.recordingUplinks.close();
     this.video.close();
     this.audio.close();
     this.audio.getRemoteTrack().stop();

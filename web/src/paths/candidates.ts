@@ -1,6 +1,7 @@
 // ICE candidates as SDP attribute values: "foundation component protocol priority address port typ type ...".
 
 import type { RouteFailure, RouteProperties } from "../engine-api/paths.js";
+import { classifyRoute, type Metering } from "./metering.js";
 import type { RouteProtocol } from "../types.js";
 import { getUrlProtocol } from "./configuration.js";
 
@@ -41,9 +42,9 @@ function getPriority(candidate: string): number {
   return Number(candidate.split(" ")[PRIORITY_INDEX]);
 }
 
-function getSelectedNetworkId(connection: RTCPeerConnection): string {
+function getSelectedCandidate(connection: RTCPeerConnection): string {
   const transport: Partial<RTCIceTransport> | undefined = connection.sctp?.transport.iceTransport;
-  return getNetworkId(transport?.getSelectedCandidatePair?.()?.local.candidate ?? "");
+  return transport?.getSelectedCandidatePair?.()?.local.candidate ?? "";
 }
 
 /**
@@ -107,7 +108,9 @@ export function describeFailure({ url, errorCode, errorText }: RTCPeerConnection
 }
 
 /** Describes the selected candidate pair, if there is one. */
-export async function describeRoute(connection: RTCPeerConnection): Promise<RouteProperties | undefined> {
+export async function describeRoute(
+  connection: RTCPeerConnection,
+): Promise<(RouteProperties & { metering: Metering }) | undefined> {
   const report = (await connection.getStats()) as ReadonlyMap<string | undefined, StatisticsEntry>;
   const entries = [...report.values()];
   const pair =
@@ -116,8 +119,10 @@ export async function describeRoute(connection: RTCPeerConnection): Promise<Rout
   const local = report.get(pair?.localCandidateId);
   if (!pair || !local) return undefined;
   const networkType = local.networkType && local.networkType !== "unknown" ? local.networkType : "network";
+  const candidate = getSelectedCandidate(connection);
   return {
-    uplink: `${networkType}-${getSelectedNetworkId(connection)}`,
+    uplink: `${networkType}-${getNetworkId(candidate)}`,
+    metering: classifyRoute(local.networkType, candidate),
     protocol: local.relayProtocol ?? "udp",
     roundTrip: 1000 * (pair.currentRoundTripTime ?? 0),
   };

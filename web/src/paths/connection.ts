@@ -4,6 +4,7 @@ import type { Role } from "../types.js";
 import type { EngineDriver } from "../worker/driver.js";
 import type { SetupTimes } from "./allocation-fallback.js";
 import { buildUnreachableCandidate, describeFailure, describeRoute } from "./candidates.js";
+import type { RecordingUplinks } from "./metering.js";
 import { omitStunServers } from "./configuration.js";
 import { buildRemoteSdp, parseLocalSdp, type Description } from "./description.js";
 import type { LaneSource } from "./lane-source.js";
@@ -18,6 +19,7 @@ export interface ConnectionContext {
   driver: Remote<EngineDriver>;
   acceptsUnilateralRestart: Promise<boolean>;
   createLaneSource(): LaneSource;
+  recordingUplinks: Pick<RecordingUplinks, "handleRoute">;
 }
 
 export interface ConnectionOptions {
@@ -376,6 +378,7 @@ export class Connection {
       this.hasConnected = true;
       // Firefox has measured no round trip yet. The DTLS handshake has taken about one.
       if (isFirst && this.setup.iceConnectedAt) route.roundTrip ||= performance.now() - this.setup.iceConnectedAt;
+      this.context.recordingUplinks.handleRoute(route.uplink, route.metering);
       void this.context.driver.links.setRoute(this.linkId, route);
       if (isFirst) this.options.publishDescription();
     });

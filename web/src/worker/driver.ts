@@ -72,6 +72,7 @@ export class EngineDriver {
     const mayLackChoices = options.isFallbackCurrent ? isFallbackUnused : await storage.mayLackState();
     const config = { ...options.config, ...record, firstUrl, instanceId, rendezvousSecret, mayLackChoices };
     this.loop = new EngineLoop(await createEngine(config, host, storage.files), links.incoming);
+    this.setRecordingUplinks([], false);
     if (chunkNames) this.enterEngine().openRecordingBuffer(chunkNames, MAX_BUFFER_SIZE);
     this.audio.startReceivingBlocks();
     self.addEventListener("rtctransform", (event: Event): void =>
@@ -127,6 +128,10 @@ export class EngineDriver {
 
   setMeteredFilesAllowed(allowed: boolean): void {
     this.enterEngine().setMeteredFilesAllowed(allowed);
+  }
+
+  setRecordingUplinks(names: string[], includesMetered: boolean): void {
+    this.enterEngine().setRecordingUplinks(names, includesMetered);
   }
 
   tokenFetched(token: string): void {

@@ -19,7 +19,7 @@ export class RecordingBuffer implements RecordingCommands {
 
   /** `trackOperation` keeps the worker running until its argument has settled. */
   constructor(
-    private readonly enterEngine: () => RecordingInputs,
+    private readonly enterEngine: () => Pick<RecordingInputs, "offerRecording">,
     private readonly store: ChunkStore,
     private readonly trackOperation: (operation: Promise<void>) => void,
   ) {}

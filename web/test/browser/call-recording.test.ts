@@ -105,3 +105,23 @@ test("a colleague gets a call's file, and its recording with the pictures of an 
     },
     { sfuCount: 1, hasStorage: true },
   ));
+
+test("on a cellular connection, the page uploads an outage's recording once the technician has agreed", (): Promise<void> =>
+  Environment.run(
+    async (environment: Environment): Promise<void> => {
+      const ana = await joinCall(environment, "field", "calls create survey --topology sfu --record --field Ana");
+      await ana.page.evaluate(`Object.defineProperty(navigator.connection, "type", { value: "cellular" })
+        .dispatchEvent(new Event("change"))`);
+      await ana.waitForText("This call is recorded");
+      environment.network.setLinkState("down");
+      await waitForNewChunks(ana, OUTAGE_CHUNK_COUNT);
+      environment.network.setLinkState("up");
+      await environment.cluster.runCommand("calls end survey");
+      await ana.waitForText("Call ended, files are uploading");
+      await ana.waitForText(/Recording still to upload.*this connection may cost mobile data/s);
+      await ana.clickButton("Upload now");
+      await ana.waitForStatus("ended");
+      assert.match(JSON.stringify(await environment.cluster.runCommand("recordings inspect survey")), /"filled"/);
+    },
+    { sfuCount: 1, hasStorage: true },
+  ));

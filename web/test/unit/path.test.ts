@@ -54,6 +54,7 @@ for (const [remote, connectionCount] of [
           acceptsUnilateralRestart: Promise.resolve(false),
           driver: { pathFailed, descriptionChanged: ignoreCall, links: { openLink: ignoreCall } },
           createLaneSource: (): object => ({ laneCount: 0 }),
+          recordingUplinks: { handleRoute: ignoreCall },
         } as unknown as ConnectionContext,
         { id: 1, kind: "relay", serverUrls: [] } as unknown as PathConfig,
       );

@@ -47,6 +47,7 @@ func (p *peer) StatusChanged(status engine.Status) {
 		"captureUnverified": status.CaptureUnverified, "thumbnail": status.Thumbnail,
 		"usesSfu": status.UsesSFU, "inBackground": status.InBackground,
 		"isRecorded": status.IsRecorded, "recordingBacklogSize": status.RecordingBacklogSize,
+		"isRecordingBacklogMetered": status.IsRecordingBacklogMetered,
 	}
 	if status.Path != wire.PathKind_NO_PATH_KIND {
 		exported["path"] = exportEnum(status.Path)

@@ -5,6 +5,7 @@ package main
 import (
 	"syscall/js"
 
+	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -25,6 +26,9 @@ func (p *peer) listRecordingMethods() methodTable {
 	return methodTable{
 		"openRecordingBuffer": func(c call) {
 			p.engine.OpenRecordingBuffer(c.now, importStrings(c.arguments[0]), int64(c.arguments[1].Int()), recordingBuffer{p.host.Get("recording")})
+		},
+		"setRecordingUplinks": func(c call) {
+			p.engine.SetRecordingUplinks(dataplane.RecordingUplinks{IsRestricted: true, Names: importStrings(c.arguments[0]), IncludesMetered: c.arguments[1].Truthy()})
 		},
 		"planRecordingFrame": func(c call) any {
 			return p.exportPlan(p.engine.PlanRecordingFrame(c.now, importTrackID(c.arguments[0])))

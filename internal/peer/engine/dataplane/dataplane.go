@@ -45,6 +45,7 @@ type Plane struct {
 	report packet.Report
 
 	meteredFilesAllowed, isPayloadStopped bool
+	recordingUplinks                      RecordingUplinks
 	legFiles                              legFiles
 	// nextBurstAt is when waiting payload may leave, as of the last Poll.
 	nextBurstAt, nextQueryAt time.Duration

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
@@ -93,9 +94,8 @@ func (p *Plane) sendVideo(track *SendTrack) bool {
 
 func (p *Plane) sendFiles() {
 	fileRoutes := p.routes.GetFileRoutes()
-	isMetered := fileRoutes[0].GetCost() == wire.CostMetered
-	p.transfers.Sender.SetUplinkMetered(isMetered)
-	isForbidden := isMetered && !p.meteredFilesAllowed
+	isForbidden := fileRoutes[0].GetCost() == wire.CostMetered && !p.meteredFilesAllowed
+	p.transfers.Sender.SetUplinkMetered(isForbidden || !slices.ContainsFunc(fileRoutes, p.recordingUplinks.includesRoute))
 	if p.transfers.Sender.SetMetered(isForbidden); !isForbidden {
 		for _, via := range fileRoutes {
 			p.sendSegments(via)
@@ -105,6 +105,10 @@ func (p *Plane) sendFiles() {
 
 func (p *Plane) sendSegments(via *route.Route) {
 	sender := &p.transfers.Sender
+	if sender.HasBackgroundChunk() && !p.recordingUplinks.includesRoute(via) {
+		via.SetFileWaiting(false)
+		return
+	}
 	for sender.HasSegment() && !p.isFileRateReached() &&
 		(p.acquirePacer(via, route.Files) || !sender.HasBackgroundChunk() && p.acquirePacer(via, route.MinFiles)) {
 		segment := sender.TakeSegment()

@@ -39,6 +39,8 @@ type Status struct {
 	// this device has yet to upload for the recording. Package call sets both.
 	IsRecorded           bool
 	RecordingBacklogSize int64
+	// IsRecordingBacklogMetered is true while those bytes wait for an uplink that is not metered.
+	IsRecordingBacklogMetered bool
 	// Detail names the cause, if one is known: what failed on each route, or the server's explanation.
 	Detail string
 }

@@ -21,7 +21,7 @@ func (s *Sender) HasBackgroundChunk() bool {
 	return len(s.buffer) > 0 && s.buffer[0].transfer.isBackground()
 }
 
-// SetUplinkMetered states whether the files' uplink is metered, whatever the user has allowed.
+// SetUplinkMetered states whether all of the files' uplinks count as metered for background transfers.
 func (s *Sender) SetUplinkMetered(isMetered bool) {
 	if isMetered != s.isUplinkMetered {
 		s.isUplinkMetered, s.changed = isMetered, s.changed || s.hasBackground()
