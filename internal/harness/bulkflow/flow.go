@@ -7,6 +7,7 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // Algorithm is a congestion control, by its name in Linux.
@@ -71,7 +72,7 @@ type Flow struct {
 	inFlightCount, deliveredCount, roundCount int
 	// deliveredAt is the newest acknowledgement, whose packet left at deliveredSentAt.
 	deliveredAt, deliveredSentAt, roundTrip, nextSendAt time.Duration
-	pacingTimer, timeoutTimer                           virtualtime.Timer
+	pacingTimer, timeoutTimer                           timerqueue.Timer
 	isStopped                                           bool
 }
 

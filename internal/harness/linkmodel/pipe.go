@@ -4,13 +4,13 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // Timers runs the timers of a pipe, on virtual or real time.
 type Timers interface {
-	SetTimer(timer *virtualtime.Timer, due time.Duration)
+	SetTimer(timer *timerqueue.Timer, due time.Duration)
 }
 
 // Timing is the passage of one packet through a pipe.
@@ -59,7 +59,7 @@ type Pipe[Packet any] struct {
 	// unused starts the list of entries for reuse.
 	head, tail, unused *pipeEntry[Packet]
 	// timer is due when head arrives.
-	timer virtualtime.Timer
+	timer timerqueue.Timer
 }
 
 // Verdict says which copies of one packet arrive.
@@ -253,5 +253,5 @@ func (p *Pipe[Packet]) deliverPackets(now time.Duration) {
 }
 
 func (p *Pipe[Packet]) deliverAt(instant time.Duration, packet Packet) {
-	p.timers.SetTimer(&virtualtime.Timer{Fire: func(now time.Duration) { p.deliver(now, packet) }}, instant)
+	p.timers.SetTimer(&timerqueue.Timer{Fire: func(now time.Duration) { p.deliver(now, packet) }}, instant)
 }

@@ -3,8 +3,8 @@ package netem
 import (
 	"time"
 
-	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // WrapClock returns a clock with the time of base whose callbacks run on the scheduler
@@ -27,7 +27,7 @@ func (c schedulerClock) AfterFunc(delay time.Duration, callback func()) clock.Ti
 
 type callbackTimer struct {
 	shaper *Shaper
-	timer  virtualtime.Timer
+	timer  timerqueue.Timer
 }
 
 func (t *callbackTimer) Reset(delay time.Duration) bool {

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
-	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // delayLine holds the packets that cross the core network with one delay. Timers of their own
 // could reorder packets that enter in one batch.
 type delayLine struct {
 	entries []delayedPacket
-	timer   virtualtime.Timer
+	timer   timerqueue.Timer
 }
 
 type delayedPacket struct {

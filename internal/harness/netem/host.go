@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
-	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/network"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // ErrCrashed is returned by the sockets and connections of a crashed host.
@@ -113,7 +113,7 @@ func (h *Host) SetPaused(paused bool) {
 		conn.changed.Broadcast()
 	}
 	for socket := range h.sockets {
-		h.shaper.scheduler.SetTimer(&virtualtime.Timer{Fire: func(time.Duration) { socket.drainBuffer() }}, now)
+		h.shaper.scheduler.SetTimer(&timerqueue.Timer{Fire: func(time.Duration) { socket.drainBuffer() }}, now)
 	}
 }
 

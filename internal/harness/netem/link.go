@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
-	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // link is one link instance of the plan, shared by all hosts behind it.
@@ -23,7 +23,7 @@ type link struct {
 
 	// transitions holds the plan instants at which state has yet to change.
 	transitions     []time.Duration
-	transitionTimer virtualtime.Timer
+	transitionTimer timerqueue.Timer
 	// changes are applied, in order, on top of the plan.
 	changes []func(*scenario.LinkState)
 }

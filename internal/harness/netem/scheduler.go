@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/galewright/galewright/internal/harness/virtualtime"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 	"github.com/galewright/galewright/internal/platform/wakeup"
 )
 
@@ -15,7 +15,7 @@ const maxBatchSize = 128
 // scheduler runs the timers of a shaper on the real clock. Instants are durations since origin.
 type scheduler struct {
 	origin time.Time
-	timers virtualtime.Queue
+	timers timerqueue.Queue
 	lag    lagHistogram
 	// tickInterval, if positive, makes timers fire in batches at its multiples.
 	tickInterval time.Duration
@@ -31,8 +31,8 @@ func newScheduler() scheduler {
 
 func (s *scheduler) getTime() time.Duration { return time.Since(s.origin) }
 
-// SetTimer is [virtualtime.Queue.SetTimer], and wakes the goroutine if necessary.
-func (s *scheduler) SetTimer(timer *virtualtime.Timer, due time.Duration) {
+// SetTimer is [timerqueue.Queue.SetTimer], and wakes the goroutine if necessary.
+func (s *scheduler) SetTimer(timer *timerqueue.Timer, due time.Duration) {
 	s.timers.SetTimer(timer, due)
 	if due < s.wakeAt && s.tickInterval == 0 {
 		s.wakeAt = due

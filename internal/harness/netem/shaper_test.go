@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/virtualtime"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // backloggedFactory has one socket, in which datagramCount datagrams wait.
@@ -28,12 +28,12 @@ func TestReadsKeepUpWithFullBatchesOfTimers(t *testing.T) {
 	shaper.factory = factory
 	maxDatagramCount := 0
 	for range 10 * maxBatchSize {
-		shaper.scheduler.SetTimer(&virtualtime.Timer{Fire: func(time.Duration) {
+		shaper.scheduler.SetTimer(&timerqueue.Timer{Fire: func(time.Duration) {
 			factory.datagramCount++
 			maxDatagramCount = max(maxDatagramCount, factory.datagramCount)
 		}}, 0)
 	}
-	shaper.scheduler.SetTimer(&virtualtime.Timer{Fire: func(time.Duration) { shaper.cancel() }}, 0)
+	shaper.scheduler.SetTimer(&timerqueue.Timer{Fire: func(time.Duration) { shaper.cancel() }}, 0)
 	shaper.runTimers()
 	require.Equal(t, maxBatchSize, maxDatagramCount)
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
 	"github.com/galewright/galewright/internal/harness/netem/tcpmodel"
-	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // tcpConn is one end of a [tcpFlow] as a blocking [net.Conn].
@@ -23,14 +23,14 @@ type tcpConn struct {
 
 	// changed is signalled whenever a blocked call may be able to proceed.
 	changed                     sync.Cond
-	retransmissionTimer         virtualtime.Timer
+	retransmissionTimer         timerqueue.Timer
 	readDeadline, writeDeadline deadlineTimer
 	closed                      bool
 }
 
 // deadlineTimer wakes blocked calls at due.
 type deadlineTimer struct {
-	timer virtualtime.Timer
+	timer timerqueue.Timer
 	due   time.Duration
 }
 

@@ -1,15 +1,17 @@
 // Package virtualtime orders the events of the harnesses. A [Scheduler] runs them on
-// virtual time. The link shaper runs the same [Queue] on the real clock.
+// virtual time. The link shaper runs the same [timerqueue.Queue] on the real clock.
 package virtualtime
 
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 // Scheduler is a virtual clock with an event queue and a seeded random source.
 type Scheduler struct {
-	Queue
+	timerqueue.Queue
 	// Random must be the only source of randomness in a simulation.
 	Random *rand.Rand
 	now    time.Duration
@@ -23,12 +25,12 @@ func (s *Scheduler) Now() time.Duration { return s.now }
 
 // Schedule runs action after delay. Simultaneous actions run in the order of scheduling.
 func (s *Scheduler) Schedule(delay time.Duration, action func()) {
-	s.SetTimer(&Timer{Fire: func(time.Duration) { action() }}, s.now+max(delay, 0))
+	s.SetTimer(&timerqueue.Timer{Fire: func(time.Duration) { action() }}, s.now+max(delay, 0))
 }
 
 // ScheduleEvery runs action after each period, without end.
 func (s *Scheduler) ScheduleEvery(period time.Duration, action func()) {
-	timer := new(Timer)
+	timer := new(timerqueue.Timer)
 	timer.Fire = func(now time.Duration) {
 		action()
 		s.SetTimer(timer, now+period)

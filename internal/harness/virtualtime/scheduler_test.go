@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewright/galewright/internal/platform/clock"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 )
 
 func TestActionsRunByTimeAndThenInOrderOfScheduling(t *testing.T) {
@@ -24,7 +25,7 @@ func TestActionsRunByTimeAndThenInOrderOfScheduling(t *testing.T) {
 func TestTimerFiresOnlyAtItsLastDueTime(t *testing.T) {
 	s := NewScheduler(1)
 	var firedAt []time.Duration
-	moved := Timer{Fire: func(now time.Duration) { firedAt = append(firedAt, now) }}
+	moved := timerqueue.Timer{Fire: func(now time.Duration) { firedAt = append(firedAt, now) }}
 	cancelled := moved
 	s.SetTimer(&moved, time.Second)
 	s.SetTimer(&cancelled, time.Second)

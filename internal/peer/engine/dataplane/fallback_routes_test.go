@@ -6,9 +6,9 @@ import (
 
 	"github.com/galewright/galewright/internal/harness/linkmodel"
 	"github.com/galewright/galewright/internal/harness/netem/tcpmodel"
-	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -25,7 +25,7 @@ type tcpEnd struct {
 	endpoint   *tcpmodel.Endpoint
 	link       *linkmodel.Link
 	other      *tcpEnd
-	timer      virtualtime.Timer
+	timer      timerqueue.Timer
 	// pending lists the written datagrams that the other end has not read.
 	pending               []streamDatagram
 	writtenSize, readSize int

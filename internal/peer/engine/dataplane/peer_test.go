@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/faultfs"
-	"github.com/galewright/galewright/internal/harness/virtualtime"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/storage/transferio"
 	"github.com/galewright/galewright/internal/peer/transport"
+	"github.com/galewright/galewright/internal/platform/timerqueue"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -38,7 +38,7 @@ type instance struct {
 	plane    *dataplane.Plane
 	executor *transferio.Executor
 	epoch    wire.Epoch
-	timer    virtualtime.Timer
+	timer    timerqueue.Timer
 }
 
 // peer drives a Plane as the engine does, with the real executor and chunk store.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galewright/galewright/internal/platform/udpmessage"
 )
 
 // batchEngine serves all sockets with a few workers, each on its own epoll instance.
@@ -132,7 +134,7 @@ type registration struct {
 func (s *batchSocket) addDescriptor(w *worker, configure func(descriptor int) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	descriptor, err := unix.Socket(int(encodeAddress(s.address).family), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	descriptor, err := unix.Socket(int(udpmessage.EncodeAddress(s.address).Family), unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("socket", err)
 	}
@@ -166,11 +168,11 @@ func (s *batchSocket) Close() {
 }
 
 // transferMessages calls recvmmsg or sendmmsg, on a worker's own descriptor if there are several.
-func (s *batchSocket) transferMessages(systemCall uintptr, workerIndex int, messages []messageHeader) (int, unix.Errno) {
+func (s *batchSocket) transferMessages(systemCall uintptr, workerIndex int, messages []udpmessage.Header) (int, unix.Errno) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.descriptors == nil {
 		return 0, unix.EBADF
 	}
-	return callWithMessages(systemCall, s.descriptors[workerIndex%len(s.descriptors)].descriptor, messages)
+	return udpmessage.TransferMessages(systemCall, s.descriptors[workerIndex%len(s.descriptors)].descriptor, messages)
 }

@@ -1,10 +1,8 @@
 package packetio
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,75 +16,6 @@ func (o Options) getBatchSize() int {
 		return 1
 	}
 	return maxBatchSize
-}
-
-// messageHeader is struct mmsghdr.
-type messageHeader struct {
-	unix.Msghdr
-	length uint32
-}
-
-// segmentOption is the control message that sets a message's GSO segment size.
-type segmentOption struct {
-	header unix.Cmsghdr
-	size   uint16
-}
-
-// socketAddress is a struct sockaddr_in6, or a sockaddr_in in its first bytes.
-type socketAddress struct {
-	family uint16
-	port   [2]byte
-	ipv4   [4]byte // sin_addr, or sin6_flowinfo
-	ipv6   [16]byte
-	_      uint32
-}
-
-func encodeAddress(address netip.AddrPort) socketAddress {
-	var encoded socketAddress
-	binary.BigEndian.PutUint16(encoded.port[:], address.Port())
-	if address.Addr().Is4() {
-		encoded.family, encoded.ipv4 = unix.AF_INET, address.Addr().As4()
-	} else {
-		encoded.family, encoded.ipv6 = unix.AF_INET6, address.Addr().As16()
-	}
-	return encoded
-}
-
-func (a *socketAddress) decode() netip.AddrPort {
-	port := binary.BigEndian.Uint16(a.port[:])
-	if a.family == unix.AF_INET {
-		return netip.AddrPortFrom(netip.AddrFrom4(a.ipv4), port)
-	}
-	return netip.AddrPortFrom(netip.AddrFrom16(a.ipv6), port)
-}
-
-func newMessageHeader(address *socketAddress, vectors []unix.Iovec) messageHeader {
-	header := messageHeader{Msghdr: unix.Msghdr{Name: (*byte)(unsafe.Pointer(address)), Namelen: unix.SizeofSockaddrInet6, Iov: &vectors[0]}}
-	header.SetIovlen(len(vectors))
-	return header
-}
-
-// setSegmentSize makes the kernel split the message into datagrams. option is its storage.
-func (h *messageHeader) setSegmentSize(option *segmentOption, size int) {
-	*option = segmentOption{header: unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, size: uint16(size)}
-	option.header.SetLen(unix.CmsgLen(2))
-	h.Control = (*byte)(unsafe.Pointer(option))
-	h.SetControllen(unix.CmsgSpace(2))
-}
-
-func newVector(buffer []byte) unix.Iovec {
-	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
-	vector.SetLen(len(buffer))
-	return vector
-}
-
-// callWithMessages bypasses the Go scheduler, since the descriptor is non-blocking.
-func callWithMessages(systemCall uintptr, descriptor int, messages []messageHeader) (int, unix.Errno) {
-	count, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), 0
 }
 
 // configureFamily keeps an IPv6 socket from receiving IPv4. On an IPv4 socket it clears

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galewright/galewright/internal/platform/udpmessage"
 )
 
 const (
@@ -33,9 +35,9 @@ type worker struct {
 	stopPipe [2]int
 	writer   *batchWriter
 
-	headers []messageHeader
+	headers []udpmessage.Header
 	vectors [maxBatchSize]unix.Iovec
-	sources [maxBatchSize]socketAddress
+	sources [maxBatchSize]udpmessage.Address
 	buffers *[maxBatchSize][MaxPacketSize]byte
 
 	mutex   sync.Mutex // protects sockets
@@ -53,8 +55,8 @@ func newWorker(index int, options Options) (*worker, error) {
 	// Growing would copy megabytes just when the worker is behind. Unused pages cost nothing.
 	w.writer.data = make([]byte, 0, maxBufferedBytes+2*MaxPacketSize)
 	for slot := range options.getBatchSize() {
-		w.vectors[slot] = newVector(w.buffers[slot][:])
-		w.headers = append(w.headers, newMessageHeader(&w.sources[slot], w.vectors[slot:slot+1]))
+		w.vectors[slot] = udpmessage.NewVector(w.buffers[slot][:])
+		w.headers = append(w.headers, udpmessage.NewHeader(&w.sources[slot], w.vectors[slot:slot+1]))
 	}
 	var err error
 	if w.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
@@ -143,7 +145,7 @@ func (w *worker) readSocket(descriptor int) {
 			header := &w.headers[slot]
 			header.Namelen = unix.SizeofSockaddrInet6
 			if header.Flags&unix.MSG_TRUNC == 0 {
-				socket.handler(Packet{Data: w.buffers[slot][:header.length], Source: w.sources[slot].decode(), Socket: socket}, w.writer)
+				socket.handler(Packet{Data: w.buffers[slot][:header.Length], Source: w.sources[slot].Decode(), Socket: socket}, w.writer)
 			}
 		}
 		hasMore := count == len(w.headers)

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galewright/galewright/internal/platform/udpmessage"
 )
 
 const (
@@ -32,7 +34,7 @@ type batchWriter struct {
 	lastMessages []uint16
 
 	// Scratch space for the arguments of one system call.
-	headers []messageHeader
+	headers []udpmessage.Header
 	vectors []unix.Iovec
 }
 
@@ -57,9 +59,9 @@ type message struct {
 	segmentCount              int
 	segmentSize, totalSize    int
 
-	// The kernel reads these through a messageHeader.
-	address socketAddress
-	option  segmentOption
+	// The kernel reads these through a udpmessage.Header.
+	address udpmessage.Address
+	option  udpmessage.SegmentOption
 }
 
 func (m *message) canAppend(f flow, size int) bool {
@@ -92,7 +94,7 @@ func (w *batchWriter) Write(socket Socket, destination netip.AddrPort, data []by
 	}
 	*slot = uint16(len(w.messages))
 	w.messages = append(w.messages, message{
-		flow: key, address: encodeAddress(destination),
+		flow: key, address: udpmessage.EncodeAddress(destination),
 		firstSegment: segmentIndex, lastSegment: segmentIndex, segmentCount: 1, segmentSize: len(data), totalSize: len(data),
 	})
 }
@@ -125,7 +127,7 @@ func (w *batchWriter) sendBatch(messages []message) int {
 	// offload. Any other failure is packet loss, which the peers repair.
 	if first := &messages[0]; first.segmentCount > 1 && (errno == unix.EINVAL || errno == unix.EMSGSIZE || errno == unix.EIO) {
 		for index := range first.segmentCount {
-			w.headers[0] = newMessageHeader(&first.address, w.vectors[index:index+1])
+			w.headers[0] = udpmessage.NewHeader(&first.address, w.vectors[index:index+1])
 			_, _ = socket.transferMessages(unix.SYS_SENDMMSG, w.workerIndex, w.headers[:1])
 		}
 	}
@@ -136,12 +138,12 @@ func (w *batchWriter) appendHeader(m *message) {
 	firstVector := len(w.vectors)
 	current := w.segments[m.firstSegment]
 	for range m.segmentCount {
-		w.vectors = append(w.vectors, newVector(w.data[current.start:current.end]))
+		w.vectors = append(w.vectors, udpmessage.NewVector(w.data[current.start:current.end]))
 		current = w.segments[current.next]
 	}
-	header := newMessageHeader(&m.address, w.vectors[firstVector:])
+	header := udpmessage.NewHeader(&m.address, w.vectors[firstVector:])
 	if m.segmentCount > 1 {
-		header.setSegmentSize(&m.option, m.segmentSize)
+		header.SetSegmentSize(&m.option, m.segmentSize)
 	}
 	w.headers = append(w.headers, header)
 }

@@ -1,4 +1,5 @@
-package virtualtime
+// Package timerqueue orders the timers of an event loop or a simulation.
+package timerqueue
 
 import (
 	"container/heap"
