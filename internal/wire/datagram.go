@@ -16,7 +16,7 @@ type Datagram struct {
 	// ElidedSize is the number of payload bytes that a byte-scaled load test
 	// leaves out. Links and estimators charge them. It is 0 in production.
 	ElidedSize int
-	// Age is how long a received datagram has waited for later ones, with which its transport delivers it.
+	// Age is how long a received datagram has waited in its socket, or for later ones with which its transport delivers it.
 	Age time.Duration
 }
 

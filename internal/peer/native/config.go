@@ -55,6 +55,9 @@ type Config struct {
 	// Access is shared by the default Dialer and Transport. It defaults to the host's network.
 	Access *network.Access
 	Clock  clock.Clock
+	// Loop, if not nil, runs the decoders and the audio callbacks, which then must not block.
+	// The engine advances once for all media events of a round.
+	Loop   EventLoop
 	Tuning engine.Tuning
 	// IsSFU makes the session one leg of a group call. See [Session.ReadLeg].
 	IsSFU bool

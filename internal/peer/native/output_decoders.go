@@ -39,7 +39,7 @@ func (a *applicationOutput) setDecoders(id wire.TrackID, decoders Decoders) {
 	if a.removeDecoders(id); a.trackDecoders == nil {
 		a.trackDecoders = map[wire.TrackID]*decoderQueue{}
 	}
-	a.trackDecoders[id] = &decoderQueue{Decoders: decoders}
+	a.trackDecoders[id] = &decoderQueue{taskQueue: taskQueue{loop: a.session.config.Loop}, Decoders: decoders}
 }
 
 func (a *applicationOutput) removeDecoders(id wire.TrackID) {
@@ -100,7 +100,7 @@ func (a *applicationOutput) runDecoder(queue *decoderQueue, decoder Decoder, pat
 		s.config.Logger.Warn("decoding failed", "track", frame.Track, "frame", frame.Number, "error", err)
 		a.requestKeyframe(queue, frame.StreamID)
 	} else {
-		s.handleEvent(func(now time.Duration) { s.engine.HandleDecodedFrame(now, path, frame.FrameHeader) })
+		s.handleMediaEvent(func(now time.Duration) { s.engine.HandleDecodedFrame(now, path, frame.FrameHeader) })
 	}
 }
 

@@ -53,7 +53,7 @@ func (h *pathHandler) PathFailed(err error) {
 }
 
 func (h *pathHandler) DatagramsReceived(route transport.RouteID, datagrams []wire.Datagram) {
-	h.session.handleEvent(func(now time.Duration) {
+	h.session.handleMediaEvent(func(now time.Duration) {
 		for _, datagram := range datagrams {
 			h.session.engine.HandleDatagram(now, h.id, route, datagram)
 		}

@@ -4,6 +4,9 @@ import "sync"
 
 // taskQueue runs tasks in order on a goroutine that exists only while there is work.
 type taskQueue struct {
+	// loop, if not nil, replaces that goroutine.
+	loop EventLoop
+
 	mutex sync.Mutex
 	// tasks starts with the running task.
 	tasks []func()
@@ -12,7 +15,11 @@ type taskQueue struct {
 func (q *taskQueue) post(task func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.tasks = append(q.tasks, task); len(q.tasks) == 1 {
+	switch q.tasks = append(q.tasks, task); {
+	case len(q.tasks) > 1:
+	case q.loop != nil:
+		q.loop.Post(func() { q.runTasks(task) })
+	default:
 		go q.runTasks(task)
 	}
 }

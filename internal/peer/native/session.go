@@ -45,6 +45,7 @@ type Session struct {
 	timer clock.Timer
 	// timerDeadline is when timer fires, or clock.Never.
 	timerDeadline time.Duration
+	rounds        roundState
 	// uplinkCosts holds the costs that the application has set.
 	uplinkCosts map[string]wire.UplinkCost
 	// transferWaiters are closed once the engine is not loading transfers.
@@ -105,6 +106,7 @@ func (s *Session) start(startedAt time.Duration, peerToken, sessionID string) er
 	s.sockets, s.paths = socketOutput{session: s}, pathOutput{session: s}
 	s.storage.initialize(s, stored)
 	s.application.session, s.application.decoder.Decoders = s, Decoders{s.config.Decoder, s.config.ThumbnailDecoder}
+	s.application.decoder.loop, s.application.audio.loop, s.rounds.advance = s.config.Loop, s.config.Loop, s.advanceAfterEvents
 	s.LocalTrack = LocalTrack{session: s, codec: s.config.Video.Codec}
 
 	s.mutex.Lock()
@@ -137,7 +139,7 @@ func (s *Session) start(startedAt time.Duration, peerToken, sessionID string) er
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.startUplinksLocked(startedAt)
 	s.timer = s.config.Clock.AfterFunc(0, func() {
-		s.handleEvent(func(time.Duration) { s.timerDeadline = clock.Never })
+		s.handleMediaEvent(func(time.Duration) { s.timerDeadline = clock.Never })
 	})
 	if pending.cause != nil {
 		s.openStoreLater(sessionID, pending)
@@ -189,6 +191,10 @@ func (s *Session) handleEvent(event func(now time.Duration)) {
 	s.mutex.Lock()
 	now := s.getTime()
 	event(now)
+	s.advanceAndUnlock(now)
+}
+
+func (s *Session) advanceAndUnlock(now time.Duration) {
 	// Most deadlines move before they are reached. Moving the timer too costs less than a needless Advance.
 	if deadline := s.engine.Advance(now); deadline != s.timerDeadline && deadline != clock.Never {
 		s.timerDeadline = deadline

@@ -15,7 +15,7 @@ func (s *Session) ReadLeg(read func(now time.Duration, leg *engine.Leg)) {
 
 // UpdateLeg is ReadLeg for a function that may cause output.
 func (s *Session) UpdateLeg(update func(now time.Duration, leg *engine.Leg)) {
-	s.handleEvent(func(now time.Duration) { update(now, s.leg) })
+	s.handleMediaEvent(func(now time.Duration) { update(now, s.leg) })
 }
 
 // HasSessionEnded reports whether the registry has ended the session, so that no instance can resume it.

@@ -11,7 +11,7 @@ import (
 )
 
 func TestBatchKeepsTheSizeOrderAndDestinationOfEachDatagram(t *testing.T) {
-	loopback, host := netip.MustParseAddr("127.0.0.1"), Host{IsServer: true}
+	loopback, host := netip.MustParseAddr("127.0.0.1"), Host{Poller: startPoller(t)}
 	listen := func() (Socket, chan []byte) {
 		received := make(chan []byte, 200)
 		socket, err := host.ListenUDP(loopback, func(packet []byte, _ netip.AddrPort) { received <- packet })
@@ -25,7 +25,7 @@ func TestBatchKeepsTheSizeOrderAndDestinationOfEachDatagram(t *testing.T) {
 		second, secondReceived := listen()
 		sizes := slices.Concat([]int{1200, 1200, 1199, 1199, 1200, 0, 0, 7}, slices.Repeat([]int{100}, 70), []int{1400, 1400})
 		sender.(Batcher).StartBatch()
-		sender.(*batchingSocket).lacksSegmentation = lacksSegmentation
+		sender.(*polledSocket).lacksSegmentation = lacksSegmentation
 		for index, size := range sizes {
 			require.NoError(t, sender.WriteTo(bytes.Repeat([]byte{byte(index)}, size), first.LocalAddr()))
 		}

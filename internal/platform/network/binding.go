@@ -22,7 +22,11 @@ func (h Host) selectBinding(local netip.Addr, name string) socketBinding {
 	if !local.IsGlobalUnicast() {
 		return binding
 	}
-	for _, device := range h.getCache().getStatePromptly().devices {
+	getState := h.getCache().getStatePromptly
+	if h.Poller != nil {
+		getState = h.getCache().getLatestState
+	}
+	for _, device := range getState().devices {
 		if device.hasAddress(local) && (device.Name == name || !binding.isBound()) {
 			if binding.device = device; device.Name == name {
 				break
@@ -40,6 +44,17 @@ func (b socketBinding) isBound() bool { return b.device.hasDefaultRoute() }
 
 func (b socketBinding) isDiverted(remote netip.Addr) bool {
 	return b.guard.isDiverted(b.device.Index, remote)
+}
+
+func (b socketBinding) checkDestination(destination netip.Addr) error {
+	// A bound socket would send even a packet for a loopback address through its device.
+	if destination.IsLoopback() && b.isBound() {
+		return syscall.ENETUNREACH
+	}
+	if b.isDiverted(destination) {
+		return ErrTunnelBypass
+	}
+	return nil
 }
 
 // applyToSocket makes the packets of socket leave by the device. A bound address

@@ -27,8 +27,9 @@ type Host struct {
 	GetUplinks func() ([]Uplink, error)
 	// BindSocket, if not nil, replaces the call that ties a new socket to the interface with the address local.
 	BindSocket func(descriptor uintptr, local netip.Addr) error
-	// IsServer suits a process with thousands of sockets. Each is a [Batcher] on Linux, and truncates what exceeds serverDatagramSize.
-	IsServer bool
+	// Poller, if not nil, reads the UDP sockets, which then truncate what exceeds serverDatagramSize. Such a host serves
+	// an event loop, so it waits only for the first reading of the system's tables.
+	Poller *Poller
 
 	// cache, if not nil, replaces systemCache.
 	cache *stateCache
@@ -43,6 +44,8 @@ func (h Host) ListUplinks() ([]Uplink, error) {
 		return h.GetUplinks()
 	case len(h.Interfaces) > 0:
 		return convertToUplinks(h.Interfaces), nil
+	case h.Poller != nil:
+		return h.getCache().getLatestState().uplinks, nil
 	default:
 		return h.getCache().listUplinks(), nil
 	}
@@ -52,7 +55,7 @@ func (h Host) usesDiscovery() bool { return h.GetUplinks == nil && len(h.Interfa
 
 // waitForDiscovery returns once ListUplinks has a current result, however long the system's reading takes.
 func (h Host) waitForDiscovery() {
-	if h.usesDiscovery() {
+	if h.usesDiscovery() && h.Poller == nil {
 		h.getCache().getState()
 	}
 }
@@ -153,7 +156,7 @@ func listenWithPacketSize(networkName, address string, size int) (net.Listener, 
 	return config.Listen(context.Background(), networkName, address)
 }
 
-// ListenUDP implements [Network]. Each socket has one reading goroutine.
+// ListenUDP implements [Network]. Without a Poller, each socket has one reading goroutine.
 func (h Host) ListenUDP(local netip.Addr, receive Receiver) (Socket, error) {
 	return h.listenOnUplink("", local, receive)
 }
@@ -173,9 +176,8 @@ func (h Host) listenOnUplink(uplinkName string, local netip.Addr, receive Receiv
 	_ = conn.SetReadBuffer(socketBufferSize)
 	_ = conn.SetWriteBuffer(socketBufferSize)
 	socket := &hostSocket{conn: conn, binding: binding}
-	if h.IsServer {
-		go socket.readPackets(make([]byte, serverDatagramSize), receive)
-		return newBatchingSocket(socket), nil
+	if h.Poller != nil {
+		return h.Poller.adoptSocket(socket, receive)
 	}
 	go socket.readPackets(make([]byte, math.MaxUint16), receive)
 	return socket, nil
@@ -199,19 +201,8 @@ func (s *hostSocket) readPackets(buffer []byte, receive Receiver) {
 	}
 }
 
-func (s *hostSocket) checkDestination(destination netip.AddrPort) error {
-	// A bound socket would send even a packet for a loopback address through its device.
-	if destination.Addr().IsLoopback() && s.binding.isBound() {
-		return syscall.ENETUNREACH
-	}
-	if s.binding.isDiverted(destination.Addr()) {
-		return ErrTunnelBypass
-	}
-	return nil
-}
-
 func (s *hostSocket) WriteTo(packet []byte, destination netip.AddrPort) error {
-	if err := s.checkDestination(destination); err != nil {
+	if err := s.binding.checkDestination(destination.Addr()); err != nil {
 		return err
 	}
 	_, err := s.conn.WriteToUDPAddrPort(packet, destination)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"time"
 )
 
 // Limits of the IPv4 packets of a peer's TCP connections. TCP stalls for good on a link that drops
@@ -60,6 +61,12 @@ type Socket = interface {
 	// LocalAddr returns the bound address, which a NAT may translate.
 	LocalAddr() netip.AddrPort
 	Close() error
+}
+
+// AgeReporter is a [Socket] whose datagrams can wait for their [Receiver].
+type AgeReporter interface {
+	// GetPacketAge returns the time since the arrival of the datagram that the Receiver is handling.
+	GetPacketAge() time.Duration
 }
 
 // Batcher is a [Socket] that can send the datagrams between StartBatch and FinishBatch, in order, with fewer system calls.

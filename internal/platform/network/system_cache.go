@@ -96,6 +96,14 @@ func (c *stateCache) getState() systemState {
 	return reading.state
 }
 
+// getLatestState starts a reading if one is due, and waits for it only if it is the first.
+func (c *stateCache) getLatestState() systemState {
+	if state, _ := c.refreshIfOutdated(); !state.readAt.IsZero() {
+		return state
+	}
+	return c.getState()
+}
+
 // getStatePromptly is getState, but returns the previous state, if there is one, once a reading has taken slowReadingTimeout.
 func (c *stateCache) getStatePromptly() systemState {
 	state, reading := c.refreshIfOutdated()

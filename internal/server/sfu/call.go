@@ -29,7 +29,9 @@ const (
 
 // call connects the legs of one assignment of one call.
 type call struct {
-	server   *Server
+	server *Server
+	// driver runs all legs of the call, so that a frame stays on one CPU.
+	driver   Driver
 	sequence uint64
 	// isStandby is true if the legs are the standby ones, which carry no files.
 	isStandby bool
@@ -56,7 +58,7 @@ type call struct {
 
 func newCall(server *Server, record *registry.Call) *call {
 	c := &call{
-		server: server, sequence: record.Sfu.Sequence, logger: server.config.Logger.With("call", record.Id),
+		server: server, driver: server.selectDriver(), sequence: record.Sfu.Sequence, logger: server.config.Logger.With("call", record.Id),
 		record: record, finishedSessions: map[string]bool{},
 	}
 	c.files, c.recording = newCallFiles(c, record), callRecording{call: c}

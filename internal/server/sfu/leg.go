@@ -51,7 +51,7 @@ type leg struct {
 func (l *leg) connect() (err error) {
 	server := l.call.server
 	l.deliveries, l.recordingStatus = deliveryState{}, sentStatus{}
-	l.session, err = server.driver.StartLeg(native.Config{
+	l.session, err = l.call.driver.StartLeg(native.Config{
 		IsSFU: true, URLs: server.listNodeURLs(), Store: l.buildStore(), OpenSource: l.openDelivery,
 		Token:             func(context.Context) (string, error) { return *l.token.Load(), nil },
 		FetchURLs:         func(context.Context) ([]string, error) { return server.listNodeURLs(), nil },

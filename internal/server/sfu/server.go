@@ -65,9 +65,11 @@ type Stats struct {
 
 // Server is one running SFU. Its methods are safe for concurrent use.
 type Server struct {
-	config       Config
-	incarnation  uint64
+	config      Config
+	incarnation uint64
+	// driver serves the rare timers and tasks, and all legs unless the server has hostDrivers.
 	driver       Driver
+	hostDrivers  hostDrivers
 	storage      *storage
 	uploadMemory uploadMemory
 
@@ -105,8 +107,12 @@ func Start(config Config) (*Server, error) {
 	if config.Dial == nil {
 		config.Dial = tcp.Dial
 	}
-	s, system := New(config, nil, wire.GenerateID()), clock.NewSystem()
-	s.driver = hostDriver{system, &s.config, network.NewAccess(cmp.Or[network.Network](config.Network, &network.Host{IsServer: true}), system), &s.workers}
+	s := New(config, nil, wire.GenerateID())
+	if err := s.hostDrivers.start(&s.config, &s.workers); err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.driver = s.hostDrivers.drivers[0]
 	if err := s.startStorage(); err != nil {
 		s.Close()
 		return nil, err
@@ -136,6 +142,14 @@ func (s *Server) BuildReport() *control.Report {
 		CallCount: uint32(stats.CallCount), LegCount: uint32(stats.LegCount), MaxLegCount: uint32(stats.MaxLegCount),
 		StorageId: s.storage.getConfirmedID(),
 	}
+}
+
+// selectDriver returns the driver for the legs of a new call.
+func (s *Server) selectDriver() Driver {
+	if len(s.hostDrivers.drivers) == 0 {
+		return s.driver
+	}
+	return s.hostDrivers.findLeastLoaded()
 }
 
 func (s *Server) listNodeURLs() []string { return *s.nodeURLs.Load() }
@@ -195,7 +209,7 @@ func (s *Server) handleAssignment(assignment *control.Assignment) {
 
 // scheduleSynchronization repeats until the call has no legs, and then releases the call's count in workers.
 func (s *Server) scheduleSynchronization(id string, served *servedCall) {
-	s.driver.AfterFunc(synchronizationInterval, func() {
+	served.driver.AfterFunc(synchronizationInterval, func() {
 		if s.ctx.Err() != nil {
 			served.close()
 		}
@@ -248,4 +262,5 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.workers.Wait()
+	s.hostDrivers.stop()
 }

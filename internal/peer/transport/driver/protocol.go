@@ -50,6 +50,7 @@ func (c *Core) KeysEstablished(overhead int) {
 // DatagramReceived passes datagram to the handler, unless route has been closed.
 func (c *Core) DatagramReceived(route transport.RouteID, datagram wire.Datagram) {
 	if c.state == stateConnected && c.findRoute(route) >= 0 {
+		datagram.Age += c.agent.GetPacketAge()
 		c.events.addDatagram(route, datagram)
 	}
 }

@@ -70,6 +70,8 @@ type Config struct {
 type Agent struct {
 	// hasBatchers is true once a socket has been a network.Batcher.
 	hasBatchers bool
+	// receivingSocket is nil unless a packet of a socket that reports ages is being handled.
+	receivingSocket network.AgeReporter
 
 	config Config
 	owner  Owner

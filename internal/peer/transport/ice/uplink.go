@@ -54,9 +54,10 @@ type endpoint struct {
 type socket struct {
 	endpoint
 	conn network.Socket
-	// batcher is conn if that supports batches, and otherwise nil.
-	batcher network.Batcher
-	binding binding
+	// batcher and ageReporter are conn if that implements them, and otherwise nil.
+	batcher     network.Batcher
+	ageReporter network.AgeReporter
+	binding     binding
 	// writeErr is the result of the newest write.
 	writeErr error
 }
@@ -73,6 +74,14 @@ func (a *Agent) RunBatch(route transport.RouteID, send func()) {
 	if send(); batched != nil {
 		batched.writeErr = batched.batcher.FinishBatch()
 	}
+}
+
+// GetPacketAge returns how long the packet in Owner.PacketReceived has waited in its socket, or 0 if that is unknown.
+func (a *Agent) GetPacketAge() time.Duration {
+	if a.receivingSocket == nil {
+		return 0
+	}
+	return a.receivingSocket.GetPacketAge()
 }
 
 // writeTo treats an error, such as an interface that is down, as packet loss.
@@ -208,11 +217,14 @@ func (a *Agent) openSocket(u *uplink, address netip.Addr) {
 	s.conn, err = a.config.Access.ListenUDP(u.Name, address, func(packet []byte, source netip.AddrPort) {
 		a.runLocked(func(now time.Duration) {
 			if slices.Contains(u.sockets, s) {
+				a.receivingSocket = s.ageReporter
 				a.handleDatagram(now, s, packet, source)
+				a.receivingSocket = nil
 			}
 		})
 	})
 	s.batcher, _ = s.conn.(network.Batcher)
+	s.ageReporter, _ = s.conn.(network.AgeReporter)
 	if a.hasBatchers = a.hasBatchers || s.batcher != nil; err != nil {
 		a.reportFailure(u, transport.UDP, "", network.DescribeError(err))
 		return

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package network
-
-func newBatchingSocket(socket *hostSocket) Socket { return socket }
