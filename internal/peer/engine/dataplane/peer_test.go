@@ -277,6 +277,8 @@ func (p *peer) sendDatagram(key dataplane.RouteKey, datagram wire.Datagram) {
 		uplink.down.SendInClass(class, size, deliver)
 	case class == relayTraffic && uplink.relay != nil:
 		uplink.up.SendInClass(class, size, func() { uplink.relay.SendInFlow(p, class, size, deliver) })
+	case uplink.next != nil:
+		uplink.up.SendInClass(class, size, func() { uplink.next.SendInClass(class, size, deliver) })
 	case uplink.flowQueues != nil:
 		uplink.flowQueues.SendInFlow(p, class, size, deliver)
 	case uplink.batches != nil:

@@ -81,6 +81,8 @@ type uplink struct {
 	// relay, if set, is a further link for the field peer's relayed packets, and returnRelay for the expert's.
 	relay, returnRelay relayEgress
 	cost               wire.UplinkCost
+	// next, if set, follows up on every path.
+	next *linkmodel.Link
 	// batches, if set, makes each burst of the field peer arrive at once.
 	batches *batchModel
 	// stream, if set, makes the routes TCP connections.
