@@ -16,6 +16,12 @@ type legsCase struct {
 	startMedia          func(*session)
 }
 
+var narrowLink = properties{Rate: 600 * kbps, QueueBytes: 60_000, Delay: 30 * ms, Loss: 0.01}
+
+func useLink(link properties) func(*simulation) *uplink {
+	return func(s *simulation) *uplink { return s.newUplink(link) }
+}
+
 func startMovingCamera(s *session) { s.startCamera().varyFrameSizes() }
 
 // startSlowCamera sends one small frame a second.
@@ -71,10 +77,6 @@ func (c legsCase) measure(s *simulation, hasTwoLegs bool) metrics {
 
 // BenchmarkFileBesideLeg compares a file on another leg of the device with one in the session of the media.
 func BenchmarkFileBesideLeg(b *testing.B) {
-	useLink := func(link properties) func(*simulation) *uplink {
-		return func(s *simulation) *uplink { return s.newUplink(link) }
-	}
-	narrowLink := properties{Rate: 600 * kbps, QueueBytes: 60_000, Delay: 30 * ms, Loss: 0.01}
 	startStillCamera := func(s *session) { s.startCamera().getSize = func(int) int { return 200 } }
 	legsCases := map[string]legsCase{
 		"narrow-viewer": {buildUplink: useLink(leoLink), mediaRate: 600 * kbps, startMedia: startMovingCamera},

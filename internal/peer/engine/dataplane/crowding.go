@@ -31,7 +31,7 @@ func (p *Plane) getEssentialRate() float64 {
 	}
 	rate := videoOverheadGain*float64(track.limits.getBitrates().KeyframeFloor) +
 		speechOverheadGain*float64(p.speech.sourceRate.getRate(p.now)) + feedbackRate
-	if p.transfers.Sender.GetHealth().Expected {
+	if p.getFilePlane().transfers.Sender.GetHealth().Expected {
 		return rate / (1 - route.MinFileShare)
 	}
 	return rate

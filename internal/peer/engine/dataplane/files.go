@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
@@ -75,9 +74,7 @@ func (p *Plane) GetFileHealth() (sending, receiving transfer.Health) {
 
 // getUrgentVideoLimit returns the most that video may take of best while an urgent file moves there, or infinity.
 func (p *Plane) getUrgentVideoLimit(best *route.Route) float64 {
-	sender := &p.transfers.Sender
-	isUrgent := p.legFiles.hasUrgentFileElsewhere || sender.HasUrgentChunk() && sender.GetHealth().Expected
-	if !isUrgent || !slices.Contains(p.routes.GetFileRoutes(), best) {
+	if sender := p.findFileSender(best); sender == nil || !sender.HasUrgentChunk() {
 		return math.Inf(1)
 	}
 	// Below its floor the planner skips frames instead of shrinking them.

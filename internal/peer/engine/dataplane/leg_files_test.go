@@ -15,8 +15,7 @@ func measureVideoBesideFile(s *simulation, link properties, hasTwoLegs bool) (vi
 	media.startCamera()
 	files := media
 	if hasTwoLegs {
-		files = s.newSession(shared)
-		s.ScheduleEvery(20*ms, func() { files.field.plane.ShareUplink(media.field.getTime(), media.field.plane) })
+		files = s.addFileLeg(media, shared)
 	}
 	s.RunFor(10 * time.Second)
 	files.sendFile(files.field, 1<<30, 4)
@@ -37,5 +36,23 @@ func TestFileOnAnotherLegLeavesTheVideoItsRate(t *testing.T) {
 			assert.GreaterOrEqual(t, videoRate, 0.8*expectedVideoRate, "%s, seed %d", name, seed)
 			assert.GreaterOrEqual(t, fileRate, 0.8*expectedFileRate, "%s, seed %d", name, seed)
 		}
+	}
+}
+
+func TestLegsOnOneBottleneckDivideItAsOneSessionDoes(t *testing.T) {
+	for name, link := range map[string]properties{"600k": narrowLink, "geo": geoLink} {
+		c := legsCase{buildUplink: useLink(link), startMedia: startMovingCamera}
+		expected, actual := c.measure(newSimulation(t, 0), false), c.measure(newSimulation(t, 0), true)
+		assert.InEpsilon(t, expected["video-kbps"], actual["video-kbps"], 0.1, name)
+		assert.InEpsilon(t, expected["file-kbps"], actual["file-kbps"], 0.2, name)
+	}
+}
+
+func TestVideoThatDoesNotMeasureTheUplinkDoesNotSlowTheFileOfAnotherLeg(t *testing.T) {
+	for name, c := range map[string]legsCase{
+		"a narrow link to the viewer": {buildUplink: useLink(leoLink), mediaRate: 600 * kbps, startMedia: startMovingCamera},
+		"one frame a second":          {buildUplink: useLink(leoLink), startMedia: startSlowCamera},
+	} {
+		assert.Greater(t, c.measure(newSimulation(t, 0), true)["file-kbps"], 0.75*float64(leoLink.Rate/kbps), name)
 	}
 }

@@ -1,7 +1,6 @@
 package dataplane
 
 import (
-	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
@@ -74,6 +73,7 @@ func (t *SendTrack) discardStaleFrames(now time.Duration, best *route.Route, pac
 
 func (p *Plane) planFrame(now time.Duration, track *SendTrack) (bitrate wire.Bitrate, keyframe bool) {
 	p.rankRoutes(now)
+	p.legFiles.recordPlan(now)
 	if now-track.plannedAt > 2*lowRatePeriod {
 		track.sufficientRateAt = now
 	}
@@ -99,7 +99,7 @@ func (p *Plane) planFrame(now time.Duration, track *SendTrack) (bitrate wire.Bit
 	if track.plannedAt = now; isMain && rate >= minRate {
 		track.sufficientRateAt = now
 	}
-	if p.transfers.Sender.GetHealth().Expected && slices.Contains(p.routes.GetFileRoutes(), best) {
+	if p.findFileSender(best) != nil {
 		priorityRate := min(rate, p.tracks.sumMaxBitrates()) * (1 - fileShare)
 		priorityRate = min(priorityRate, rate-route.ReservedFileRate)
 		rate = max(priorityRate, rate/2, min(minRate, rate*(1-route.MinFileShare)))

@@ -109,15 +109,25 @@ func (p *Plane) sendSegments(via *route.Route) {
 		via.SetFileWaiting(false)
 		return
 	}
-	for sender.HasSegment() && !p.isFileRateReached() &&
-		(p.acquirePacer(via, route.Files) || !sender.HasBackgroundChunk() && p.acquirePacer(via, route.MinFiles)) {
+	videoRoute := p.findVideoRoute(via)
+	for sender.HasSegment() && !p.holdsBackground() && p.acquireFilePacer(via) && (videoRoute == nil || p.acquireFilePacer(videoRoute)) {
 		segment := sender.TakeSegment()
 		record, elidedSize := segment.AppendTo(p.writer.startRecord(packet.KindSegment))
 		payload := route.Payload{Kind: packet.KindSegment, Segment: segment}
-		p.legFiles.recordSegment(len(record) + elidedSize)
-		p.sendRecord(via, packet.ReportLater, record, elidedSize, payload)
+		sentBytes := via.GetSentBytes()
+		if p.sendRecord(via, packet.ReportLater, record, elidedSize, payload); videoRoute != nil {
+			videoRoute.AddOtherLegSegment(p.now, int(via.GetSentBytes()-sentBytes))
+		}
 	}
-	via.SetFileWaiting(sender.HasSegment() && !p.isFileRateReached())
+	isWaiting := sender.HasSegment() && !p.holdsBackground()
+	if via.SetFileWaiting(isWaiting); videoRoute != nil {
+		videoRoute.SetFileWaiting(isWaiting)
+	}
+}
+
+// acquireFilePacer is acquirePacer for a segment. A background transfer has no minimum share.
+func (p *Plane) acquireFilePacer(via *route.Route) bool {
+	return p.acquirePacer(via, route.Files) || !p.transfers.Sender.HasBackgroundChunk() && p.acquirePacer(via, route.MinFiles)
 }
 
 // acquirePacer reports whether via takes a packet of class now. If not, it schedules the next burst.

@@ -68,6 +68,8 @@ type sendHistory struct {
 	inFlightSize   int
 	inFlightSince  time.Duration
 	unreportedSize int
+	// otherLegSize bytes of another leg have left since the newest packet. They count as its unreportedSize.
+	otherLegSize int
 	// No packet before outageEnd counts toward the loss ratio.
 	outageEnd uint64
 	// markedLostEnds holds, by Scope, the number before which all payloads have been marked as lost.
@@ -93,6 +95,7 @@ func (h *sendHistory) addPacket(now time.Duration, size int, payload Payload) {
 	if h.inFlightSize == 0 {
 		h.inFlightSince = now
 	}
+	h.unreportedSize, h.otherLegSize = h.unreportedSize+h.otherLegSize, 0
 	h.inFlightSize += size + h.unreportedSize
 	h.packets.PushEntry(sentPacket{payload: payload, sentAt: now, size: int32(size), unreportedSize: int32(h.unreportedSize)})
 	h.unreportedSize = 0
