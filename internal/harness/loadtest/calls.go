@@ -28,7 +28,8 @@ func (c *coordinator) createCalls(ctx context.Context) error {
 	group.SetLimit(maxCreationCount)
 	for index := range c.plan.Sessions {
 		if c.plan.IsGroupCall(index) {
-			change := calls.BuildCreation(c.assignment.FormatSessionID(index), c.plan.ListSides(index), c.assignment.Target.ShardCount)
+			change := calls.BuildCreation(c.assignment.FormatSessionID(index), c.plan.ListSides(index), c.assignment.Target.ShardCount,
+				c.plan.Sessions[index].IsRecorded)
 			group.Go(func() error { return c.changeCall(ctx, index, change) })
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
@@ -68,6 +69,9 @@ func (o *Options) buildPlan() (*scenario.Plan, error) {
 	plan, err := o.Expand()
 	if err != nil {
 		return nil, err
+	}
+	if o.ByteScale != 1 && !o.VirtualTime && slices.ContainsFunc(plan.Sessions, func(session scenario.Session) bool { return session.IsRecorded }) {
+		return nil, fmt.Errorf("the byte scale is %v, but a recorded call needs 1, because its uploads cannot be scaled", o.ByteScale)
 	}
 	if o.WorkerCount == 0 && o.Remote == nil {
 		o.WorkerCount = chooseWorkerCount(o.EstimateCosts(plan))

@@ -54,7 +54,7 @@ func (sim *simulator) addGroupCall(id string, config sessionConfig, uplinks [][]
 		call.legs, sides = append(call.legs, leg), append(sides, side)
 	}
 	isCreated := false
-	sim.cluster.changeCall(calls.BuildCreation(id, sides, shardCount), func() { isCreated = true })
+	sim.cluster.changeCall(calls.BuildCreation(id, sides, shardCount, config.isRecorded), func() { isCreated = true })
 	if !sim.RunUntil(bootstrapTimeout, func() bool { return isCreated }) {
 		sim.reportf("call %s is not created after %v", id, bootstrapTimeout)
 	}
@@ -136,6 +136,7 @@ func (c *groupCall) removeParticipant(side scenario.Side) {
 // finishHistory takes one description for each leg.
 func (c *groupCall) finishHistory(timeZero time.Duration, descriptions []history.Description) *history.Session {
 	legs := make([]*history.Session, len(c.legs))
+	descriptions[0].Recording = c.readRecording(timeZero)
 	for number, leg := range c.legs {
 		if leg.removedAt != 0 {
 			descriptions[number].RemovedAt = new(leg.removedAt - timeZero)
@@ -146,7 +147,7 @@ func (c *groupCall) finishHistory(timeZero time.Duration, descriptions []history
 	return legs[0]
 }
 
-// isDelivery reports whether id is a transfer with which the SFU sends a stored file on.
+// isDelivery reports whether id is a transfer with which the SFU sends a stored file on, or a device a part of the recording.
 func (s *session) isDelivery(id wire.TransferID) bool {
 	return s.call != nil && id > wire.TransferID(len(s.files))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/galewright/galewright/internal/harness/loadtest/analysis"
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/backfill"
 	"github.com/galewright/galewright/internal/peer/call"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/channel"
@@ -58,8 +59,8 @@ type instance struct {
 	tracks   trackState
 	// referenceFrame is the capture time of the last frame that was encoded or decoded, or 0.
 	referenceFrame time.Duration
-	// referenceThumbnail is the same for the thumbnails.
-	referenceThumbnail time.Duration
+	// referenceThumbnail is the same for the thumbnails, and referenceRecordingFrame for the recording's encoder.
+	referenceThumbnail, referenceRecordingFrame time.Duration
 	// pictureAt is when the camera last took a new picture, and encodedAt when the encoder becomes idle.
 	pictureAt, encodedAt time.Duration
 	// decodedAt is when the decoder becomes idle.
@@ -135,6 +136,9 @@ func (i *instance) startEngine() error {
 	if i.peer.session.call != nil {
 		i.call.players = map[scenario.Side]*conversation.Player{}
 		i.engine.AnnounceFeatures(wire.FeatureSpeakers)
+	}
+	if config.isRecorded {
+		i.engine.OpenRecordingBuffer(i.getTime(), slices.Sorted(maps.Keys(i.peer.recordingChunks)), recordingBufferSize, i)
 	}
 	i.advanceEngine()
 	if i.peer.role == wire.Role_FIELD && !config.isVideoDisabled {
@@ -239,9 +243,12 @@ func (i *instance) TransferProgressed(progress transfer.Progress) {
 		i.considerLeaving()
 	}
 	i.transfers[progress.ID] = progress
-	if i.peer.session.isDelivery(progress.ID) {
+	switch {
+	case backfill.IsUpload(progress.File):
+		// The recording's content shows whether it has arrived.
+	case i.peer.session.isDelivery(progress.ID):
 		i.checkDelivery(progress)
-	} else {
+	default:
 		i.recordProgress(i.peer.session.getFile(progress.ID))
 	}
 }

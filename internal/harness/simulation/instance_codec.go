@@ -65,6 +65,9 @@ func (i *instance) planFrame(now time.Duration, capture engine.Capture, content 
 	if plan, isPlanned := i.engine.PlanThumbnail(now, capture.Track); isPlanned {
 		i.scheduleEncoding(plan, content)
 	}
+	if plan, isPlanned := i.engine.PlanRecordingFrame(now, capture.Track); isPlanned {
+		i.encodeRecordingFrame(now, plan, content)
+	}
 }
 
 func (i *instance) scheduleEncoding(plan engine.FramePlan, content framePayload) {

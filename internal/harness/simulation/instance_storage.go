@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
 	"time"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/history"
+	"github.com/galewright/galewright/internal/peer/backfill"
 	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/storage/chunkstore"
 	"github.com/galewright/galewright/internal/peer/storage/store"
@@ -46,8 +48,11 @@ func (i *instance) openStore() (state []byte, err error) {
 		return nil, err
 	}
 	i.executor = transferio.NewExecutor(i.stored, func(id wire.TransferID) (io.ReaderAt, error) {
-		if i.engine.FindOutgoingFile(id) == nil {
+		if outgoing := i.engine.FindOutgoingFile(id); outgoing == nil {
 			return nil, fs.ErrNotExist
+		} else if backfill.IsUpload(outgoing.File) {
+			content, err := i.peer.readRecordingChunks(outgoing.Source)
+			return bytes.NewReader(content), err
 		}
 		return s.getFile(id), nil
 	})

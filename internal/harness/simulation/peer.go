@@ -24,6 +24,8 @@ type peer struct {
 	// disks has one entry per device that the user has used, the current one last.
 	disks                          []*memoryfs.Disk
 	maxDiskDelay, maxCallbackDelay time.Duration
+	// recordingChunks is the recording buffer of a technician, by name.
+	recordingChunks map[string][]byte
 	// captureDelay is the time that a picture waits before the application plans it.
 	captureDelay, encodeDelay    time.Duration
 	hasMediaFailed, isCameraHung bool
@@ -55,7 +57,7 @@ func newPeer(s *session, role wire.Role, uplinks []*uplink) *peer {
 		session: s, role: role, name: s.id + "/" + formatRole(role),
 		uplinks: uplinks, counters: byteCounters{byUplink: map[*uplink]int64{}},
 		disks: []*memoryfs.Disk{memoryfs.New(s.simulator.Random)}, maxDiskDelay: healthyDiskDelay,
-		choices: map[choiceKey]choice{}, mutedPackets: map[time.Duration]bool{},
+		choices: map[choiceKey]choice{}, mutedPackets: map[time.Duration]bool{}, recordingChunks: map[string][]byte{},
 	}
 }
 

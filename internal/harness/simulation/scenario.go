@@ -117,6 +117,7 @@ func (r *siteRun) applyLinkState(target *uplink, index int) {
 func (r *siteRun) addPlannedSession(planned scenario.Session, fieldUplinks []*uplink) historyFinisher {
 	id, uplinks := fmt.Sprint("s", planned.Index), [][]*uplink{fieldUplinks}
 	config := sessionConfig{isStandbyDisabled: r.DisablesStandby(planned.Index), speech: r.Plan.Scenario.Speech, lacksSecondaryLegs: r.DisablesSecondaryLegs}
+	config.isRecorded = planned.IsRecorded
 	for _, link := range planned.ExpertLinks {
 		uplinks = append(uplinks, r.newPlannedUplinks(link))
 	}

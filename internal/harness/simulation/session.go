@@ -29,6 +29,8 @@ type sessionConfig struct {
 	speech                             scenario.Speech
 	// lacksSecondaryLegs makes the devices of a group call behave as those of earlier releases do.
 	lacksSecondaryLegs bool
+	// isRecorded starts the recording of a group call at its creation.
+	isRecorded bool
 	// lacksTickets makes both peers behave as those of earlier releases and custom transports do.
 	lacksTickets bool
 	// isAttended omits the choices with which an unattended peer sends after a change of devices.

@@ -40,7 +40,7 @@ func (m *sfuMachine) startProcess() {
 	sim := m.simulator
 	sim.logf(m.id, "started")
 	m.running = &sfuProcess{process: process{simulator: sim, clockOffset: time.Hour + sim.DrawDuration(1000*time.Hour)}}
-	chosen := sfu.Config{ID: m.id}
+	chosen := sfu.Config{ID: m.id, GetWallTime: sim.getWallTime}
 	if !sim.config.lacksStorage {
 		chosen.Bucket = sim.bucket
 	}

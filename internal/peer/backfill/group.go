@@ -67,6 +67,12 @@ func (g *group) buildChunkName(size int) string {
 		g.sessionCreatedAtMs, g.stream.instance, g.index, len(g.chunks), uint8(g.stream.kind), uint32(g.stream.track), size)
 }
 
+// IsChunkName reports whether name has the format of those that Output.WriteChunk gets.
+func IsChunkName(name string) bool {
+	_, isValid := parseChunkName(name)
+	return isValid
+}
+
 func parseChunkName(name string) (fields [fieldCount]uint64, isValid bool) {
 	texts := strings.Split(name, "-")
 	if len(texts) != fieldCount {

@@ -24,6 +24,8 @@ type UploadConfig struct {
 	Rank uint64
 	// CheckAccess precedes the first request, and holds the transfers while it fails.
 	CheckAccess func() error
+	// GetWallTime defaults to time.Now.
+	GetWallTime func() time.Time
 	// RedactSegment returns what may be stored of the content of a recording's segment, which is not larger.
 	RedactSegment func(ctx context.Context, upload *Segment, content []byte) ([]byte, error)
 }
@@ -44,6 +46,9 @@ type Uploads struct {
 
 // NewUploads sends no request.
 func (c *Catalog) NewUploads(config UploadConfig) *Uploads {
+	if config.GetWallTime == nil {
+		config.GetWallTime = time.Now
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Uploads{catalog: c, config: config, ctx: ctx, cancel: cancel}
 }
@@ -160,7 +165,7 @@ func (f *uploadedFile) buildEntry(kind string) *Entry {
 		ID: DeriveFileID(u.config.SessionID, f.id), Kind: kind, CallID: u.config.Call.ID,
 		Name: f.info.Name, Directory: f.info.Directory, OriginalName: f.info.OriginalName, MIMEType: f.info.MimeType,
 		Metadata: f.info.Metadata, Size: f.info.Size, SHA256: hex.EncodeToString(f.info.Digest),
-		Sender: u.config.Sender, SessionID: u.config.SessionID, StoredAt: time.Now().UTC().Truncate(time.Millisecond),
+		Sender: u.config.Sender, SessionID: u.config.SessionID, StoredAt: u.config.GetWallTime().UTC().Truncate(time.Millisecond),
 	}
 }
 

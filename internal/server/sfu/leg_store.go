@@ -42,7 +42,7 @@ func (l *leg) buildStore() legStore {
 		Call: c.files.key, SessionID: participant.SessionId, Rank: c.files.rank, CheckAccess: c.server.storage.checkAccess,
 		Sender: catalog.Sender{ID: participant.Id, Name: participant.Name, Role: strings.ToLower(participant.Role.String())},
 
-		RedactSegment: c.recording.redactSegment,
+		RedactSegment: c.recording.redactSegment, GetWallTime: c.server.config.GetWallTime,
 	}), c.sequence}
 }
 

@@ -57,7 +57,9 @@ type sentStatus struct {
 	sentAt   time.Duration
 }
 
-func getUnixTime() time.Duration { return time.Duration(time.Now().UnixMicro()) * time.Microsecond }
+func (r *callRecording) getUnixTime() time.Duration {
+	return time.Duration(r.call.server.config.GetWallTime().UnixMicro()) * time.Microsecond
+}
 
 func (r *callRecording) isRunningLocked() bool {
 	return r.recorder != nil && r.call.record.IsRecording()
@@ -78,7 +80,7 @@ func (r *callRecording) handleRecordLocked() {
 		if len(c.legs) > 0 || c.sequence == 1 {
 			return
 		}
-		r.takeoverAt = getUnixTime()
+		r.takeoverAt = r.getUnixTime()
 		for _, participant := range c.record.Participants {
 			if participant.IsPresent() {
 				r.notices.AssumeSent(participant.Id)
@@ -89,7 +91,7 @@ func (r *callRecording) handleRecordLocked() {
 
 func (r *callRecording) handleSessionEndLocked(sessionID string) {
 	if r.recorder != nil {
-		r.leftAtMs[sessionID], r.describedVersion = getUnixTime().Milliseconds(), 0
+		r.leftAtMs[sessionID], r.describedVersion = r.getUnixTime().Milliseconds(), 0
 	}
 }
 
@@ -120,10 +122,10 @@ func (r *callRecording) appendMemberLocked(now time.Duration, members []forwardi
 	return append(members, forwarding.BuildRecorderMember(now, members))
 }
 
-func identifySender(l *leg, capturedAt time.Duration) (sender recorder.Sender) {
+func (r *callRecording) identifySender(l *leg, capturedAt time.Duration) (sender recorder.Sender) {
 	l.session.ReadLeg(func(now time.Duration, end *engine.Leg) {
 		read := end.ReadDeviceClock(now, capturedAt)
-		sender.Source = recording.Source{Instance: read.Instance, ClockOrigin: getUnixTime() - now + read.Origin, ParticipantID: l.participant.Id}
+		sender.Source = recording.Source{Instance: read.Instance, ClockOrigin: r.getUnixTime() - now + read.Origin, ParticipantID: l.participant.Id}
 		sender.IsClockMeasured = read.IsMeasured
 	})
 	return sender
@@ -133,14 +135,14 @@ func (r *callRecording) addFrameLocked(publisher *leg, frame wire.Frame) {
 	if !r.isRunningLocked() {
 		return
 	}
-	now, source := getUnixTime(), publisher.state.Source
+	now, source := r.getUnixTime(), publisher.state.Source
 	if published := track.FindLegTrack(publisher.state.Tracks.Published, frame.Track); published != nil {
 		if source = published.Source; !r.describedTracks[frame.Track] {
 			event := recording.Event{Track: &recording.TrackEvent{ID: frame.Track, Label: published.Label}}
 			r.describedTracks[frame.Track] = r.recorder.AddEvent(now, publisher.participant.Id, event)
 		}
 	}
-	if !r.recorder.AddFrame(now, identifySender(publisher, frame.CapturedAt), frame, source.FrameInterval) {
+	if !r.recorder.AddFrame(now, r.identifySender(publisher, frame.CapturedAt), frame, source.FrameInterval) {
 		return
 	}
 	if frame.Track == wire.CameraTrack {
@@ -155,8 +157,8 @@ func (r *callRecording) addSpeechLocked(sender *leg, packet wire.AudioPacket) {
 	if !r.isRunningLocked() {
 		return
 	}
-	if source := identifySender(sender, packet.CapturedAt); r.notices.Precedes(source.ParticipantID, source.ClockOrigin+packet.CapturedAt) {
-		r.recorder.AddSpeech(getUnixTime(), source, packet)
+	if source := r.identifySender(sender, packet.CapturedAt); r.notices.Precedes(source.ParticipantID, source.ClockOrigin+packet.CapturedAt) {
+		r.recorder.AddSpeech(r.getUnixTime(), source, packet)
 	}
 }
 
@@ -168,7 +170,7 @@ func (r *callRecording) addMessageLocked(message wire.Message) {
 	if message.ID != 0 {
 		id = cmp.Or(id, strconv.FormatUint(message.ID, 10))
 	}
-	r.recorder.AddEvent(getUnixTime(), message.Sender, recording.Event{Chat: &recording.ChatEvent{ID: id, Text: text}})
+	r.recorder.AddEvent(r.getUnixTime(), message.Sender, recording.Event{Chat: &recording.ChatEvent{ID: id, Text: text}})
 }
 
 // listSpansLocked leaves the pauses and mutes to the primary SFU.
@@ -196,7 +198,7 @@ func (r *callRecording) advanceLocked() {
 	if r.recorder == nil {
 		return
 	}
-	c, unixNow, now := r.call, getUnixTime(), r.call.server.driver.Now()
+	c, unixNow, now := r.call, r.getUnixTime(), r.call.server.driver.Now()
 	if r.needsDescriptionLocked() && r.recorder.AddEvent(unixNow, "", recording.Event{Call: r.describeCallLocked()}) {
 		r.describedVersion = c.record.Version
 	}
@@ -261,7 +263,7 @@ func (r *callRecording) sendStatusLocked(now time.Duration, l *leg) {
 		return
 	}
 	if l.participant.Role.SendsVideo() {
-		r.recorder.FillStatus(getUnixTime(), l.participant.Id, l.state.Use == wire.LegUse_LEG_USE_ACTIVE, &status)
+		r.recorder.FillStatus(r.getUnixTime(), l.participant.Id, l.state.Use == wire.LegUse_LEG_USE_ACTIVE, &status)
 	}
 	isSettling := status.IsRecording && status.SettledUs > 0 && now-sent.sentAt >= 2*recorder.SegmentDuration
 	if (isNews || isSettling || len(status.Stored) > 0) && l.session.SendMessage(wire.Message{Topic: recording.Topic, Payload: status.Encode()}) == nil {

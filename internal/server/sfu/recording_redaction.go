@@ -22,7 +22,7 @@ func (r *callRecording) redactSegment(ctx context.Context, upload *catalog.Segme
 	}
 	var pendingTimeline []byte
 	if r.recorder != nil {
-		pendingTimeline = r.recorder.BuildPendingTimeline(getUnixTime(), r.describeCallLocked())
+		pendingTimeline = r.recorder.BuildPendingTimeline(r.getUnixTime(), r.describeCallLocked())
 	}
 	redactor := r.redactor
 	c.mutex.Unlock()

@@ -52,6 +52,8 @@ type Config struct {
 	NewTransport func(*network.Access, clock.Clock) transport.Transport
 	// Bucket receives the files of calls, and must be that of the signaling nodes. Without one, files are refused.
 	Bucket objectstore.Bucket
+	// GetWallTime dates recordings and stored files. It defaults to time.Now.
+	GetWallTime func() time.Time
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
@@ -125,6 +127,9 @@ func Start(config Config) (*Server, error) {
 // incarnation differs for each process.
 func New(config Config, driver Driver, incarnation uint64) *Server {
 	config.Logger, config.MaxLegCount = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(config.MaxLegCount, DefaultMaxLegCount)
+	if config.GetWallTime == nil {
+		config.GetWallTime = time.Now
+	}
 	s := &Server{
 		config: config, incarnation: incarnation, driver: driver, storage: newStorage(config.Bucket),
 		calls: map[string]*servedCall{}, dialers: map[string]context.CancelFunc{},

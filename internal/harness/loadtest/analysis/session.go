@@ -133,6 +133,17 @@ func (s *Session) FindStatusTimes(instance int, status wire.Status) Times {
 	return flag.GetTimes().Clip(measured.Start, measured.End)
 }
 
+// FindSettingTimes returns when a running instance reports settings that match.
+func (s *Session) FindSettingTimes(instance int, matches func(history.Settings) bool) Times {
+	var flag Flag
+	for _, report := range s.Settings {
+		if report.Instance == instance {
+			flag.Set(report.At, matches(report.Settings))
+		}
+	}
+	return flag.GetTimes().Intersect(s.Instances[instance].Running)
+}
+
 // FindChoiceTimes returns the times from each action set of a role's user until
 // the next action unset. id selects a transfer, or is 0.
 func (s *Session) FindChoiceTimes(role wire.Role, set, unset scenario.Action, id wire.TransferID) Times {

@@ -20,12 +20,12 @@ func FormatLegID(callID string, side scenario.Side, shardCount int) string {
 }
 
 // BuildCreation returns the change that creates a group call. Each participant's ID is their side.
-func BuildCreation(callID string, sides []scenario.Side, shardCount int) *registry.CallChange {
+func BuildCreation(callID string, sides []scenario.Side, shardCount int, isRecorded bool) *registry.CallChange {
 	created := &registry.Call{Topology: registry.Topology_TOPOLOGY_SFU, ShardCount: uint32(shardCount)}
 	for _, side := range sides {
 		created.Participants = append(created.Participants, &registry.CallParticipant{
 			Id: string(side), Name: string(side), Role: side.GetRole(), SessionId: FormatLegID(callID, side, shardCount),
 		})
 	}
-	return &registry.CallChange{CallId: callID, Create: created}
+	return &registry.CallChange{CallId: callID, Create: created, SetRecording: &isRecorded}
 }

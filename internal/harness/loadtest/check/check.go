@@ -22,7 +22,9 @@ type Invariant struct {
 
 // Invariants lists the invariants by ID.
 var Invariants = []Invariant{
-	{1, "saved ranges are durable, committed and stay saved", []func(*checker){(*checker).checkSavedRanges, (*checker).checkUploadsAreKept}},
+	{1, "saved ranges are durable, committed and stay saved", []func(*checker){
+		(*checker).checkSavedRanges, (*checker).checkUploadsAreKept, (*checker).checkRecordingIsComplete,
+	}},
 	{2, "a transfer ends byte-identical or explicitly failed, with one writer", []func(*checker){
 		(*checker).checkTransfers, (*checker).checkSegmentOwners,
 	}},
@@ -39,7 +41,7 @@ var Invariants = []Invariant{
 	{7, "only a user action reverses a user action", []func(*checker){
 		(*checker).checkSettings, (*checker).checkPausedVideo, (*checker).checkLeave, (*checker).checkTransferChoices,
 		(*checker).checkImposedStops, (*checker).checkMutedSpeech,
-		(*checker).checkForwardedMedia, (*checker).checkForwardedPause, (*checker).checkRemoval,
+		(*checker).checkForwardedMedia, (*checker).checkForwardedPause, (*checker).checkRemoval, (*checker).checkRecordedChoices,
 	}},
 }
 

@@ -82,7 +82,7 @@ func (c *checker) hasSentToSFU(epoch wire.Epoch, deadline time.Duration) bool {
 // findRemotePauseTimes returns when an instance believes that the other user has
 // paused video. A resume binds it only later; invariant 7 limits that delay.
 func (c *checker) findRemotePauseTimes(instance int) analysis.Times {
-	return c.findSettingTimes(instance, func(settings history.Settings) bool { return settings.RemoteVideoPaused })
+	return c.FindSettingTimes(instance, func(settings history.Settings) bool { return settings.RemoteVideoPaused })
 }
 
 // findLostResumeTimes returns when an instance shows its user's pause because an
@@ -96,7 +96,7 @@ func (c *checker) findLostResumeTimes(instance int) analysis.Times {
 		return nil
 	}
 	_, resumed := c.findBindingTimes(choice{role, scenario.PauseVideo, scenario.ResumeVideo, 0}, role)
-	return c.findSettingTimes(instance, func(settings history.Settings) bool {
+	return c.FindSettingTimes(instance, func(settings history.Settings) bool {
 		return settings.LocalVideoPaused
 	}).Subtract(resumed)
 }

@@ -86,17 +86,6 @@ func findDeadline(counted analysis.Times, start, delay time.Duration) time.Durat
 	return clock.Never
 }
 
-// findSettingTimes returns when a running instance reports settings that match.
-func (c *checker) findSettingTimes(instance int, matches func(history.Settings) bool) analysis.Times {
-	var flag analysis.Flag
-	for _, report := range c.Settings {
-		if report.Instance == instance {
-			flag.Set(report.At, matches(report.Settings))
-		}
-	}
-	return flag.GetTimes().Intersect(c.Instances[instance].Running)
-}
-
 // countStores returns the number of stores that the hellos of role name.
 func (c *checker) countStores(role wire.Role) int {
 	storeIDs := map[string]bool{}
@@ -114,7 +103,7 @@ func (c *checker) checkImposedStops() {
 		isUnstored := func(action history.Action) bool { return action.Unstored && c.Roles[action.Instance] == role }
 		if c.countStores(role) <= 1 && !slices.ContainsFunc(c.Actions, isUnstored) {
 			isImposed := func(s history.Settings) bool { return s.IsMuteImposed || s.IsPauseImposed }
-			c.reportTimesf(instance, c.findSettingTimes(instance, isImposed), "mutes or pauses by itself on an intact store")
+			c.reportTimesf(instance, c.FindSettingTimes(instance, isImposed), "mutes or pauses by itself on an intact store")
 		}
 	}
 }
@@ -162,9 +151,9 @@ func (c *checker) checkSettings() {
 				on, off = on.Subtract(ended), off.Subtract(ended)
 			}
 			isOff := func(settings history.Settings) bool { return !isOn(settings) }
-			c.reportTimesf(instance, c.findSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user",
+			c.reportTimesf(instance, c.FindSettingTimes(instance, isOff).Intersect(on), "does not show the %s of the %v user",
 				chosen.set, chosen.user)
-			c.reportTimesf(instance, c.findSettingTimes(instance, isOn).Intersect(off),
+			c.reportTimesf(instance, c.FindSettingTimes(instance, isOn).Intersect(off),
 				"shows a %s that the %v user has not chosen", chosen.set, chosen.user)
 		}
 	}

@@ -39,6 +39,9 @@ func (c *checker) isBuffered(operation history.StoreOperation) bool {
 func (c *checker) findUploadTimes() (times analysis.Times) {
 	if c.Legs == nil {
 		return nil
+	} else if c.Recording != nil {
+		// The history has no outcomes of the recording's uploads.
+		return allTimes
 	}
 	for _, file := range c.Files {
 		end := clock.Never

@@ -17,7 +17,7 @@ func (s *Session) ListLegs() []*Session { return append([]*Session{s}, s.ViewerL
 // RecordParticipantWord is RecordHeardWord in a group call.
 func (i *Instance) RecordParticipantWord(speaker scenario.Side, capturedAt, heardAt time.Duration) {
 	i.updateSession(func(s *Session, _ Stamp) {
-		word := Word{int32(speaker.GetNumber()), floorMilliseconds(capturedAt), floorMilliseconds(heardAt)}
+		word := Word{int32(speaker.GetNumber()), FloorMilliseconds(capturedAt), FloorMilliseconds(heardAt)}
 		s.ParticipantWords = append(s.ParticipantWords, word)
 	})
 }

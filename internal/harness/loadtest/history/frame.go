@@ -12,7 +12,7 @@ type DecodedFrame [4]int32
 
 // NewDecodedFrame rounds both instants down to milliseconds.
 func NewDecodedFrame(capturedAt, decodedAt time.Duration, nominalBytes int, epoch wire.Epoch) DecodedFrame {
-	return DecodedFrame{floorMilliseconds(capturedAt), floorMilliseconds(decodedAt), int32(nominalBytes), int32(epoch)}
+	return DecodedFrame{FloorMilliseconds(capturedAt), FloorMilliseconds(decodedAt), int32(nominalBytes), int32(epoch)}
 }
 
 // GetCaptureTime returns when the field peer captured the frame.
@@ -27,7 +27,8 @@ func (f DecodedFrame) GetSize() int { return int(f[2]) }
 // GetEpoch returns the epoch in the frame's header.
 func (f DecodedFrame) GetEpoch() wire.Epoch { return wire.Epoch(f[3]) }
 
-func floorMilliseconds(instant time.Duration) int32 {
+// FloorMilliseconds converts an instant to the unit of frames and words.
+func FloorMilliseconds(instant time.Duration) int32 {
 	if instant < 0 {
 		instant -= time.Millisecond - 1
 	}

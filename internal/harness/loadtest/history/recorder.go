@@ -105,7 +105,7 @@ func (r *Recorder) Finish(timeZero time.Duration, description Description) *Sess
 		session.Counters[index].At -= timeZero
 	}
 	// Rounding down keeps a frame ahead of every record that it caused.
-	offsetMs := floorMilliseconds(-timeZero)
+	offsetMs := FloorMilliseconds(-timeZero)
 	for index := range session.CapturesMs {
 		session.CapturesMs[index] += offsetMs
 	}
@@ -142,7 +142,7 @@ func (i *Instance) recordPathEvent(kind EventKind, path wire.PathID, detail stri
 // RecordCapture records a captured frame, whether or not the product encodes it.
 // capturedAt is a reading of the recorder's clock. Only the newest instance may call it.
 func (i *Instance) RecordCapture(capturedAt time.Duration) {
-	i.updateSession(func(s *Session, _ Stamp) { s.CapturesMs = append(s.CapturesMs, floorMilliseconds(capturedAt)) })
+	i.updateSession(func(s *Session, _ Stamp) { s.CapturesMs = append(s.CapturesMs, FloorMilliseconds(capturedAt)) })
 }
 
 // RecordDecode records that the frame captured at capturedAt, with epoch in its

@@ -54,6 +54,8 @@ type Description struct {
 	Registry *RegistryState `json:"registry,omitempty"`
 	// RemovedAt is when the cluster confirmed that the leg's participant is removed, or nil.
 	RemovedAt *time.Duration `json:"removed_at,omitempty"`
+	// Recording is nil except in the technician's leg of a recorded call.
+	Recording *Recording `json:"recording,omitempty"`
 }
 
 // RegistryState is the result of a linearizable read that starts after the run's duration.

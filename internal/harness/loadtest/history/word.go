@@ -21,7 +21,7 @@ func (w Word) GetDelay() time.Duration { return time.Duration(w[2]-w[1]) * time.
 // RecordSpokenWord records a word of this instance's user. capturedAt is a reading of the recorder's clock.
 func (i *Instance) RecordSpokenWord(capturedAt time.Duration) {
 	i.updateSession(func(s *Session, stamp Stamp) {
-		s.SpokenWords = append(s.SpokenWords, Word{int32(i.role), floorMilliseconds(capturedAt), floorMilliseconds(stamp.At)})
+		s.SpokenWords = append(s.SpokenWords, Word{int32(i.role), FloorMilliseconds(capturedAt), FloorMilliseconds(stamp.At)})
 	})
 }
 
@@ -29,7 +29,7 @@ func (i *Instance) RecordSpokenWord(capturedAt time.Duration) {
 func (i *Instance) RecordHeardWord(capturedAt, heardAt time.Duration) {
 	i.updateSession(func(s *Session, _ Stamp) {
 		speaker := int32(i.role.Other())
-		s.HeardWords = append(s.HeardWords, Word{speaker, floorMilliseconds(capturedAt), floorMilliseconds(heardAt)})
+		s.HeardWords = append(s.HeardWords, Word{speaker, FloorMilliseconds(capturedAt), FloorMilliseconds(heardAt)})
 	})
 }
 

@@ -40,6 +40,7 @@ var samplers = map[scenario.Metric]func(window) []Value{
 	scenario.FrameDelay:        window.sampleFrameDelay,
 	scenario.VideoKbps:         window.sampleVideoRate,
 	scenario.ThumbnailTime:     window.sampleThumbnailTime,
+	scenario.RecordedRatio:     window.sampleRecordedRatio,
 	scenario.HealthyRatio:      func(w window) []Value { return w.sampleStatusRatio(wire.Status_HEALTHY) },
 	scenario.DegradedRatio:     func(w window) []Value { return w.sampleStatusRatio(wire.Status_DEGRADED) },
 	scenario.Restarts:          window.sampleRestarts,
@@ -179,6 +180,17 @@ func (w window) sumFreshBytes() float64 {
 
 func (w window) sampleVideoRate() []Value {
 	return sampleRatio(w.sumFreshBytes()*kilobitsPerByte, w.countSeconds(w.Enabled))
+}
+
+// sampleRecordedRatio returns the share of the recordable captures that are in no gap of the stored recording.
+func (w window) sampleRecordedRatio() []Value {
+	if w.Legs == nil || w.Legs[0].Recording == nil {
+		return nil
+	}
+	technician := w.Legs[0]
+	recordable := technician.FindRecordableTimes()
+	stored := recordable.Subtract(technician.FindRecordingGaps(technician.Recording.StoredPicturesMs))
+	return sampleRatio(w.countSeconds(stored), w.countSeconds(recordable))
 }
 
 // sampleThumbnailTime sums how long each thumbnail stayed the newest picture, up to the gap that is a stall.

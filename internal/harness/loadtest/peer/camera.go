@@ -9,10 +9,10 @@ import (
 
 // camera captures and encodes the frames of one field instance, until it stops.
 type camera struct {
-	instance                  *instance
-	encoder, thumbnailEncoder encoder
-	timer                     clock.Timer
-	interval                  time.Duration
+	instance                                    *instance
+	encoder, thumbnailEncoder, recordingEncoder encoder
+	timer                                       clock.Timer
+	interval                                    time.Duration
 	// startedAt is the phase of the captures, which a late timer does not shift.
 	startedAt time.Duration
 }
@@ -24,7 +24,7 @@ func startCamera(i *instance) {
 		instance: i, interval: time.Duration(float64(time.Second) / video.FPS), startedAt: i.clock.Now(),
 		encoder: encoder{device: &i.peer.media, video: video, byteScale: s.profile.ByteScale},
 	}
-	c.thumbnailEncoder = c.encoder
+	c.thumbnailEncoder, c.recordingEncoder = c.encoder, c.encoder
 	c.timer = i.clock.AfterFunc(clock.Never, c.captureFrame)
 	c.timer.Reset(0)
 }
@@ -44,6 +44,9 @@ func (c *camera) captureFrame() {
 		}
 		if plan, encode := i.getClient().PlanThumbnail(); encode {
 			i.getClient().SendFrame(c.thumbnailEncoder.encodeFrame(capturedAt, plan))
+		}
+		if i.peer.session.planned.IsRecorded {
+			c.encodeRecordingFrame(capturedAt)
 		}
 	}
 	c.timer.Reset(c.interval - (i.clock.Now()-c.startedAt)%c.interval)

@@ -124,6 +124,9 @@ func (i *instance) buildConfig() native.Config {
 		Clock:            i.clock,
 		Tuning:           s.profile.newTuning(s.environment.Plan.NewRandom("policy", s.planned.Index, string(i.peer.side))),
 	}
+	if s.planned.IsRecorded {
+		config.RecordingDirectory = s.getRecordingDirectory()
+	}
 	if s.isGroupCall() {
 		config.Events.ParticipantAudioReceived = func(participantID string, audio wire.AudioPacket) {
 			wrapCallback(i, func(audio wire.AudioPacket) { i.playSpeakerLocked(scenario.Side(participantID), audio) })(audio)

@@ -173,6 +173,11 @@ func (s *Session) Stop() {
 // Finish returns the session's history. descriptions has one entry for each leg.
 func (s *Session) Finish(descriptions []history.Description) *history.Session {
 	s.environment.recordFailure(s.files.recordStoredDigests())
+	if s.planned.IsRecorded {
+		var err error
+		descriptions[0].Recording, err = s.readRecording()
+		s.environment.recordFailure(err)
+	}
 	finished := s.field.recorder.Finish(s.timeZero, descriptions[0])
 	for number := 1; number < len(descriptions); number++ {
 		finished.ViewerLegs = append(finished.ViewerLegs, s.peers[number].recorder.Finish(s.timeZero, descriptions[number]))

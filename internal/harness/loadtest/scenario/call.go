@@ -129,7 +129,7 @@ func (p *Plan) listEventSides(event *Event, session int) []Side {
 	})
 }
 
-// readExperts reads the keys experts and expert_link of a group.
+// readExperts reads the keys experts, expert_link and recorded of a group.
 func (p *parser) readExperts(o *object, group *Group) {
 	count, links := o.getOptional("experts"), o.getRequired("expert_link")
 	if !links.hasKind(yaml.SequenceNode) {
@@ -140,5 +140,9 @@ func (p *parser) readExperts(o *object, group *Group) {
 	group.ExpertCount = count.readIntegerDistribution(maxExpertCount, fmt.Sprintf("1 to %d experts", maxExpertCount))
 	if count.isPresent() && p.scenario.Cluster.SFUCount == 0 {
 		count.failf("a group call needs an SFU, but the cluster has none")
+	}
+	recorded := o.getOptional("recorded")
+	if group.RecordedShare = recorded.readShare(); group.RecordedShare > 0 && !count.isPresent() {
+		recorded.failf("only a group call can be recorded, so the group needs the key experts")
 	}
 }

@@ -18,6 +18,7 @@ const (
 	FrameDelay        Metric = "frame_delay_ms"
 	VideoKbps         Metric = "video_kbps"
 	ThumbnailTime     Metric = "thumbnail_s"
+	RecordedRatio     Metric = "recorded_ratio"
 	HealthyRatio      Metric = "healthy_ratio"
 	DegradedRatio     Metric = "degraded_ratio"
 	Restarts          Metric = "restarts"
@@ -73,7 +74,7 @@ func (p *parser) readExpectation(v value) Expectation {
 		Metric: readEnum(o.getRequired("metric"), ExcessFreeze, Stall, FreshRatio, FrameDelay, VideoKbps,
 			HealthyRatio, DegradedRatio, Restarts, AdmissionRequests, JoinTime, RelayedRatio, OverheadRatio,
 			SavedKbps, SaveGap, GoodputRatio, Completed, Failed, GapTime, LongestGap, LinkBytes,
-			WordsHeardRatio, WordsTimelyRatio, SpeechDelay, ThumbnailTime),
+			WordsHeardRatio, WordsTimelyRatio, SpeechDelay, ThumbnailTime, RecordedRatio),
 		Target: p.readSetName(o.getOrDefault("target", AllSet)),
 		Window: p.readWindow(o.getOptional("window_s")),
 		Basis:  readEnum(o.getRequired("basis"), BasisPromise, BasisFloor, BasisGoal),

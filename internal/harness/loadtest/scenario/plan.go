@@ -64,6 +64,8 @@ type Session struct {
 	JoinAt  time.Duration
 	// SendsFiles is true if the field peer sends files one after another; see [Plan.DrawFileSize].
 	SendsFiles bool
+	// IsRecorded is true for a group call that is created with its recording on.
+	IsRecorded bool
 }
 
 // LinkInstance is one field link of a site, or the expert link of a session.
@@ -179,6 +181,9 @@ func (p *Plan) addGroup(group *Group) {
 	}
 	for _, index := range pickShare(p.NewRandom("files", group.Name), group.FileShare, len(sessions)) {
 		sessions[index].SendsFiles = true
+	}
+	for _, index := range pickShare(p.NewRandom("recorded", group.Name), group.RecordedShare, len(sessions)) {
+		sessions[index].IsRecorded = true
 	}
 	if group.JoinAtSeconds != nil {
 		joins := p.NewRandom("join_at_s", group.Name)

@@ -170,5 +170,5 @@ func TestLibraryCoversEveryKindActionAndMetricWithNonEmptyTargets(t *testing.T) 
 		}
 	}
 	delete(actions, "")
-	require.Equal(t, [3]int{15, 11, 23}, [3]int{len(kinds), len(actions), len(metrics)})
+	require.Equal(t, [3]int{15, 11, 24}, [3]int{len(kinds), len(actions), len(metrics)})
 }

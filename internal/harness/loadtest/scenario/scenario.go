@@ -58,6 +58,7 @@ type Group struct {
 	ExpertLinks    []string
 	ExpertCount    Distribution
 	RelayOnlyShare float64
+	RecordedShare  float64
 	// Region is nil if the scenario's applies. ExpertRegion is nil if the experts are in the site's region.
 	Region, ExpertRegion Distribution
 	// JoinAtSeconds is nil if the sessions are initial.
