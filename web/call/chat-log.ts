@@ -40,6 +40,14 @@ export class ChatLog {
     this.entries.set(entry.id, this.entries.has(entry.id) ? entry : { ...entry, addedAt });
   }
 
+  /** Adds `entry` before `successor`, which is one of `entries`. */
+  insertEntry(entry: ChatEntry, successor: ChatEntry): void {
+    const ordered = [...this.entries.values()];
+    const later = ordered.splice(ordered.indexOf(successor));
+    for (const { id } of later) this.entries.delete(id);
+    for (const moved of [entry, ...later]) this.setEntry(moved);
+  }
+
   /** Adds the messages that localStorage has lost. */
   async restoreEntries(): Promise<void> {
     const merged = this.mergeEntries(await loadDurableRecord(this.call, "chat"));

@@ -2,10 +2,11 @@
 // messages without a receipt are sent again, in order, at the start and in each new epoch. The receiver drops duplicates.
 //
 // The SDK's queue can also continue after messages that a crashed page had not stored. So an ID is "UUID/PREDECESSOR" if
-// an earlier message lacked its receipt, and the receiver drops a message until it has that predecessor.
+// an earlier message lacked its receipt, and the receiver withholds a message until it has that predecessor.
 
 import type { Attempt, Message, Session } from "../src/index.js";
 import type { ChatEntry, ChatLog } from "./chat-log.js";
+import { findSuccessor, generateUuid } from "./chat-order.js";
 import { createElement, findElement, setEnabled, setText } from "./dom.js";
 import { findSenderName } from "./participants-view.js";
 import { isInCall } from "./status-texts.js";
@@ -38,6 +39,8 @@ class Chat {
   private readonly unconfirmedIds = new Set<string>();
   /** The UUIDs of the other user's messages that a successor need not wait for. */
   private readonly knownUuids = new Set<string>();
+  /** Up to REPEATED_COUNT messages, by the UUID of the predecessor that each waits for. An SFU's history has each only once. */
+  private readonly withheld = new Map<string, Message>();
   private saveTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -51,7 +54,7 @@ class Chat {
 
   sendText(text: string): void {
     const previous = this.log.listPending().at(-1);
-    const id = crypto.randomUUID() + (previous ? `/${parseId(previous.id).uuid}` : "");
+    const id = generateUuid([...this.log.entries.values()]) + (previous ? `/${parseId(previous.id).uuid}` : "");
     const entry: ChatEntry = { id, text, state: "pending" };
     this.setEntry(entry);
     this.unqueued.push(entry);
@@ -83,18 +86,25 @@ class Chat {
     void this.queueEntries();
   }
 
-  handleMessage({ topic, text, sender }: Message): void {
+  handleMessage(message: Message): void {
+    const { topic, text, sender } = message;
     const [id = ""] = text.split(" ", 1);
     const known = this.log.entries.get(id);
     if (topic === RECEIPT_TOPIC && known?.state === "pending") this.setEntry({ ...known, state: "delivered" });
     if (topic === DELIVERED_TOPIC) this.knownUuids.add(id);
     const { uuid, predecessor } = parseId(id);
-    if (topic !== MESSAGE_TOPIC || (!known && predecessor && !this.knownUuids.has(predecessor))) return;
+    if (topic !== MESSAGE_TOPIC) return;
+    if (!known && predecessor && !this.knownUuids.has(predecessor)) {
+      if (this.withheld.size < REPEATED_COUNT) this.withheld.set(predecessor, message);
+      return;
+    }
     this.knownUuids.add(uuid);
     this.unconfirmedIds.add(id);
     const senderName = findSenderName(this.session, sender);
     if (known) void this.saveLog();
     else this.setEntry({ id, text: text.slice(id.length + 1), state: "received", senderName, isUnread: true });
+    const released = this.withheld.get(uuid);
+    if (released && this.withheld.delete(uuid)) this.handleMessage(released);
   }
 
   private async saveLog(): Promise<void> {
@@ -135,9 +145,12 @@ class Chat {
   }
 
   private setEntry(entry: ChatEntry): void {
-    this.log.setEntry(entry);
+    const successor = entry.senderName && findSuccessor([...this.log.entries.values()], entry.id);
+    if (successor) this.log.insertEntry(entry, successor);
+    else this.log.setEntry(entry);
     void this.saveLog();
     const row = this.renderEntry(entry);
+    if (successor) this.rows.get(successor.id)?.before(row);
     row.toggleAttribute("data-recent", entry.state !== "received");
     setTimeout((): void => row.removeAttribute("data-recent"), RECENT_DURATION_MS);
     this.list.scrollTop = this.list.scrollHeight;
