@@ -82,7 +82,7 @@ func (s *Session) ListTracks() []Track { return exportTracks(s.driver.ListTracks
 
 // SubscribeTrack passes the frames of a remote track to decoder, from a keyframe on. thumbnailDecoder is like
 // Config.ThumbnailDecoder, and may be nil. Each track's decoders have their own goroutine.
-// The subscription outlasts the track, and applies again if its publisher restarts and publishes the same label.
+// The subscription outlasts the track, and applies again if the same participant restarts and publishes the same label.
 func (s *Session) SubscribeTrack(id TrackID, decoder, thumbnailDecoder Decoder) error {
 	return s.driver.SubscribeTrack(wire.TrackID(id), native.Decoders{importDecoder(decoder), importDecoder(thumbnailDecoder)})
 }

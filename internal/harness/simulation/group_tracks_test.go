@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/galewright/galewright/internal/harness/loadtest/scenario"
+	"github.com/galewright/galewright/internal/peer/engine"
+	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/wire"
 )
 
@@ -89,6 +91,31 @@ func TestSFUForwardsFourCamerasAndAnExpertsScreenToEverybody(t *testing.T) {
 		for _, call := range calls[:3] {
 			assert.Zero(t, call.viewer.getTrackStatus(call.id), call.viewer.name)
 		}
+	})
+}
+
+func TestModifiedClientGetsNoViewerOfAnothersTrack(t *testing.T) {
+	runTrackGroup(t, func(g trackGroup) {
+		calls := g.startTrack(1, "screen")
+		g.RunFor(3 * time.Second)
+		modified := g.devices[2].getNewestInstance()
+		modified.handleEvent(func(now time.Duration) {
+			_, err := modified.engine.PublishTrack(now, track.Description{ID: calls[0].id, Label: "screen"}, engine.VideoConfig{})
+			assert.NoError(t, err)
+		})
+		calls[0].publisher.unpublishTrack(calls[0].publishedTrack)
+		g.RunFor(3 * time.Second)
+		assert.Zero(t, calls[0].viewer.getTrackStatus(calls[0].id))
+
+		// A new SFU cannot know whose ID it was.
+		for _, machine := range g.sfus {
+			machine.stopProcess(true)
+			machine.startProcess()
+		}
+		g.RunFor(10 * time.Second)
+		listed := calls[0].viewer.getTrackStatus(calls[0].id)
+		assert.Equal(t, string(scenario.GetParticipantSide(2)), listed.Publisher)
+		assert.False(t, listed.IsSubscribed)
 	})
 }
 

@@ -22,6 +22,8 @@ type Subscription struct {
 	DecodesThumbnail bool
 	// isPlayerStalled is the newest value of Set.SetPlayerStalled. The player outlasts the track.
 	isPlayerStalled bool
+	// publisher is that of the first track with the ID. A new SFU cannot know whose ID it was.
+	publisher string
 }
 
 // Choices are what the users' choices mean for every track.
@@ -183,7 +185,7 @@ func (s *Set) Unpublish(now time.Duration, id wire.TrackID) {
 	s.handleChange()
 }
 
-// Subscribe asks for the frames of the other peer's track with id, now and whenever it is published.
+// Subscribe asks for the frames of the other peer's track with id, now and whenever the same participant publishes it.
 func (s *Set) Subscribe(now time.Duration, id wire.TrackID, subscription Subscription) {
 	if s.subscriptions == nil {
 		s.subscriptions = map[wire.TrackID]Subscription{}
@@ -201,7 +203,11 @@ func (s *Set) Unsubscribe(now time.Duration, id wire.TrackID) {
 func (s *Set) applySubscription(now time.Duration, track *Receive) {
 	if track != nil && !track.isCamera() {
 		subscription, isSubscribed := s.subscriptions[track.ID]
-		track.setSubscription(now, subscription, isSubscribed)
+		if isSubscribed && subscription.publisher == "" {
+			subscription.publisher = track.Publisher
+			s.subscriptions[track.ID] = subscription
+		}
+		track.setSubscription(now, subscription, isSubscribed && subscription.publisher == track.Publisher)
 		s.selectMainReceive()
 		s.handleChange()
 	}

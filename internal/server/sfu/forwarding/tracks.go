@@ -15,6 +15,7 @@ import (
 type Tracks struct {
 	// tracks is in the order of publication, which decides who gets a leg's last index.
 	tracks []*forwardedTrack
+	owners trackOwners
 }
 
 type forwardedTrack struct {
@@ -55,10 +56,12 @@ func (t *Tracks) Update(now time.Duration, members []Member) {
 		publisher := findMember(members, forwarded.Publisher)
 		return publisher == nil || !publisher.isOffering() || track.FindLegTrack(publisher.Tracks.Published, forwarded.ID) == nil
 	})
+	t.owners.releaseDeparted(members)
 	for index := range members {
 		for _, published := range members[index].Tracks.Published {
-			// A device cannot name another publisher, or take over a track that is in use.
-			if published.Publisher = members[index].ID; members[index].isOffering() && t.findTrack(published.ID) == nil {
+			// A device cannot name another publisher, or take over the ID of another's track.
+			published.Publisher = members[index].ID
+			if t.findTrack(published.ID) == nil && t.owners.claimID(published.ID, published.Publisher) && members[index].isOffering() {
 				t.tracks = append(t.tracks, &forwardedTrack{Description: published.Description, viewers: map[string]*Viewer{}})
 			}
 		}

@@ -5,13 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/wire"
 )
 
 func TestTrackKeepsItsIDAcrossItsPublishersAbsence(t *testing.T) {
-	knownissue.ExpectFailure(t, "another participant has taken the ID")
 	const trackID = 7
 	members := []Member{{ID: "field", Role: wire.Role_FIELD}, {ID: "ben", Role: wire.Role_EXPERT}}
 	for index := range members {
@@ -23,4 +21,8 @@ func TestTrackKeepsItsIDAcrossItsPublishersAbsence(t *testing.T) {
 		tracks.Update(0, members)
 	}
 	require.Equal(t, "field", tracks.findTrack(trackID).Publisher, "another participant has taken the ID")
+
+	// The same device has this ID again when it is added as a new participant.
+	tracks.Update(0, members[1:])
+	require.Equal(t, "ben", tracks.findTrack(trackID).Publisher, "the ID is reserved for a participant who has left")
 }
