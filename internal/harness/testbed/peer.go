@@ -38,17 +38,20 @@ type peerOptions struct {
 type clip struct{ Video, Audio [][]byte }
 
 // tagChecker is a decoder that checks only the start of each frame.
-type tagChecker struct{}
+type tagChecker struct {
+	// eventName is that of the event that each frame prints.
+	eventName string
+}
 
 func (tagChecker) Reset() {}
 
-func (tagChecker) Decode(frame client.Frame) error {
+func (c tagChecker) Decode(frame client.Frame) error {
 	payload := frame.Payload
 	if len(payload) < 3 || frame.Keyframe != (payload[0]&1 == 0) ||
 		frame.Keyframe && !bytes.HasPrefix(payload[3:], vp8StartCode) {
 		return errNotVP8
 	}
-	printEvent("frame", strconv.Itoa(len(payload)))
+	printEvent(c.eventName, strconv.Itoa(len(payload)))
 	return nil
 }
 
@@ -70,7 +73,7 @@ func startPeer(argument string) error {
 	session, err := client.Connect(context.Background(), client.Config{
 		URLs: options.URLs, Token: client.StaticToken(options.Token),
 		Store:   client.NewDirectoryStore(options.Directory),
-		Decoder: tagChecker{}, Video: video,
+		Decoder: tagChecker{"frame"}, Video: video,
 		Events: client.Events{
 			StatusChanged: func(status client.Status) {
 				printEvent("status", status.Status.String()+" "+status.Path.String())
@@ -78,7 +81,8 @@ func startPeer(argument string) error {
 			TransferProgressed: func(progress client.Progress) {
 				printEvent(progress.File.Name, progress.State.String())
 			},
-			AudioReceived: func([]byte) { printEvent("audio", "") },
+			AudioReceived:   func([]byte) { printEvent("audio", "") },
+			MessageReceived: func(message client.Message) { printEvent("message from "+message.Sender, string(message.Payload)) },
 		},
 	})
 	if err != nil {
@@ -92,7 +96,20 @@ func startPeer(argument string) error {
 		}
 	}
 	go printReceivedBytes(session)
+	go subscribeTracks(session)
 	return nil
+}
+
+// subscribeTracks receives every further remote track. Each frame prints an event with the track's label.
+func subscribeTracks(session *client.Session) {
+	subscribedIDs := map[client.TrackID]bool{client.CameraTrack: true}
+	for range time.Tick(statisticsInterval) {
+		for _, track := range session.ListTracks() {
+			if !subscribedIDs[track.ID] {
+				subscribedIDs[track.ID] = session.SubscribeTrack(track.ID, tagChecker{"frame of " + track.Label}, nil) == nil
+			}
+		}
+	}
 }
 
 func printReceivedBytes(session *client.Session) {

@@ -38,11 +38,7 @@ test("three people share a call through an outage, the death of its SFU and a re
       network.setLinkState("up");
       await Promise.all([ana.waitForStatus("healthy"), ben.waitForStatus("healthy")]);
 
-      const findSfu = async (): Promise<string> =>
-        (await cluster.runCommand<{ sfu: string }>("calls inspect survey")).sfu;
-      const firstSfu = await findSfu();
-      cluster.sfus.get(firstSfu)?.kill();
-      await waitUntil("the call has another SFU", async (): Promise<boolean> => (await findSfu()) !== firstSfu);
+      await cluster.killSfuOfCall("survey");
       await ana.clickButton("Mute");
       await ben.waitForText("Ana (technician, muted)");
 

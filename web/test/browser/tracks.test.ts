@@ -3,45 +3,7 @@ import { test } from "node:test";
 import { joinCall, startCall, waitUntilHealthy, type CallPage } from "../support/call.js";
 import { Environment } from "../support/environment.js";
 import { waitUntil } from "../support/process.js";
-
-/** The next camera and every screen are a canvas of one colour, with a moving mark until `isSourceHung` is set. */
-const REPLACE_SOURCES = `{
-  const openCanvas = async (color) => {
-    const canvas = Object.assign(document.createElement("canvas"), { width: 320, height: 180 });
-    const context = canvas.getContext("2d");
-    let count = 0;
-    setInterval(() => {
-      if (!globalThis.isSourceHung) count++;
-      context.fillStyle = color;
-      context.fillRect(0, 0, 320, 180);
-      context.fillStyle = "white";
-      context.fillRect(count % 320, 0, 8, 40);
-      context.fillText(String(count), 10, 170);
-    }, 66);
-    return canvas.captureStream();
-  };
-  navigator.mediaDevices.getDisplayMedia = () => openCanvas("blue");
-  navigator.mediaDevices.getUserMedia = () => openCanvas("red");
-}`;
-
-/** Waits until the element `selector` shows mostly the channel with `channelIndex` in RGB. */
-async function waitForColor({ page }: CallPage, selector: string, channelIndex: number): Promise<void> {
-  const readCenter = (video: Element): number[] => {
-    const context = new OffscreenCanvas(3, 3).getContext("2d");
-    context?.drawImage(video as HTMLVideoElement, 0, 0, 3, 3);
-    return [...(context?.getImageData(1, 1, 1, 1).data ?? [])].slice(0, 3);
-  };
-  await waitUntil(`${selector} shows channel ${channelIndex}`, async (): Promise<boolean> => {
-    const channels = await page.$eval(selector, readCenter);
-    return channels.every((value: number, index: number): boolean =>
-      index === channelIndex ? value > 200 : value < 60,
-    );
-  });
-}
-
-function selectTile(label: string): string {
-  return `#tiles button[aria-label="${label}"]`;
-}
+import { REPLACE_SOURCES, selectTile, waitForColor } from "../support/tracks.js";
 
 test("a second camera and the expert's screen have their own tiles, health and pause", (): Promise<void> =>
   Environment.run(async (environment: Environment): Promise<void> => {
@@ -106,11 +68,7 @@ test("an expert's screen reaches everybody in a group call, also after the SFU's
       await ana.page.click('#tiles button[aria-label^="Show Ben"]');
       await waitForColor(ana, "#main-track", 2);
 
-      const findSfu = async (): Promise<string> =>
-        (await cluster.runCommand<{ sfu: string }>("calls inspect survey")).sfu;
-      const firstSfu = await findSfu();
-      cluster.sfus.get(firstSfu)?.kill();
-      await waitUntil("the call has another SFU", async (): Promise<boolean> => (await findSfu()) !== firstSfu);
+      await cluster.killSfuOfCall("survey");
       const chloe = await joinCall(environment, "expert", "calls add survey Chloe");
       await chloe.waitForElement(selectTile("Show Ben: Screen, Live"));
       await waitForColor(chloe, '#tiles [aria-label^="Show Ben"] video', 2);

@@ -5,7 +5,7 @@ import { pipeline } from "node:stream/promises";
 import type { Page } from "puppeteer-core";
 import type { PathKind, Role, Status, Transfer } from "../../src/index.js";
 import type { Probe } from "../pages/probe.js";
-import { PAGE_URL, type Environment } from "./environment.js";
+import { PAGE_URL, type Environment, type FurtherBrowser } from "./environment.js";
 import { waitUntil } from "./process.js";
 
 export async function readProbe(page: Page): Promise<Probe> {
@@ -32,8 +32,12 @@ export class CallPage {
     environment: Environment,
     role: Role,
     url: string = formatLink(environment, environment.issueToken(role)),
+    further?: FurtherBrowser,
   ): Promise<CallPage> {
-    return new CallPage(await environment.openTab(role, url), environment.getDownloadDirectory(role));
+    return new CallPage(
+      await environment.openTab(role, url, further),
+      environment.getDownloadDirectory(further?.id ?? role),
+    );
   }
 
   /** Waits until a rendered element matches `selector`. */
@@ -179,18 +183,18 @@ export async function startCall(environment: Environment): Promise<Call> {
   return { field, expert };
 }
 
-interface Invitations {
-  tokens: Record<string, { token: string }>;
-}
-
 /** Runs the command `invitation`, and returns the link of the participant whom it adds. */
 export async function inviteParticipant(environment: Environment, invitation: string): Promise<string> {
-  const { tokens } = await environment.cluster.runCommand<Invitations>(invitation);
-  return formatLink(environment, Object.values(tokens)[0]?.token ?? "");
+  return formatLink(environment, await environment.cluster.issueParticipantToken(invitation));
 }
 
-export async function joinCall(environment: Environment, role: Role, invitation: string): Promise<CallPage> {
-  return CallPage.open(environment, role, await inviteParticipant(environment, invitation));
+export async function joinCall(
+  environment: Environment,
+  role: Role,
+  invitation: string,
+  further?: FurtherBrowser,
+): Promise<CallPage> {
+  return CallPage.open(environment, role, await inviteParticipant(environment, invitation), further);
 }
 
 export async function waitUntilHealthy({ field, expert }: Call, path?: PathKind): Promise<void> {

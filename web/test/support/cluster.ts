@@ -189,6 +189,21 @@ export class Cluster {
     ) as Answer;
   }
 
+  /** Runs the command `invitation`, and returns the token of the participant whom it adds. */
+  async issueParticipantToken(invitation: string): Promise<string> {
+    const { tokens } = await this.runCommand<{ tokens: Record<string, { token: string }> }>(invitation);
+    return Object.values(tokens)[0]?.token ?? "";
+  }
+
+  /** Kills the primary SFU of the call `callId`, and waits until the call has another. */
+  async killSfuOfCall(callId: string): Promise<void> {
+    const findSfu = async (): Promise<string> =>
+      (await this.runCommand<{ sfu: string }>(`calls inspect ${callId}`)).sfu;
+    const killedSfu = await findSfu();
+    this.sfus.get(killedSfu)?.kill();
+    await waitUntil("the call has another SFU", async (): Promise<boolean> => (await findSfu()) !== killedSfu);
+  }
+
   async killNodeOfFieldPeer(): Promise<void> {
     for (const [host, node] of this.nodes) {
       const query = `ss -Htn state established src ${SERVER_ADDRESSES[host]}:443 dst 198.18.1.0/24`;

@@ -9,7 +9,7 @@ import type { Role } from "../../src/index.js";
 import { launchBrowser, type BrowserName } from "./browsers.js";
 import { Cluster } from "./cluster.js";
 import { Network, type NetworkOptions } from "./network.js";
-import { waitUntil } from "./process.js";
+import { waitUntil, type NamespaceProcess } from "./process.js";
 import { restrictToSafariInterfaces } from "./safari-interfaces.js";
 import { SoundCard } from "./sound-card.js";
 
@@ -52,6 +52,12 @@ export interface EnvironmentOptions extends NetworkOptions {
   regions?: string[];
 }
 
+/** A further browser in the namespace of a role, with its own profile, as for another expert of a group call. */
+export interface FurtherBrowser {
+  id: string;
+  name: BrowserName;
+}
+
 export function bundlePageScript(name: string): string {
   return (
     buildSync({ entryPoints: [`test/pages/${name}.ts`], bundle: true, ignoreAnnotations: true, write: false })
@@ -79,7 +85,9 @@ export class Environment {
   readonly soundCards = new Map<Role, SoundCard>();
   /** The words to put before the command of each role's browser. */
   readonly browserPrefixes = new Map<Role, string[]>();
-  private readonly browsers = new Map<Role, Promise<Browser>>();
+  /** By role, or by the ID of a FurtherBrowser. */
+  private readonly browsers = new Map<string, Promise<Browser>>();
+  private readonly pageServers = new Map<Role, NamespaceProcess>();
 
   private constructor(private readonly options: EnvironmentOptions) {
     this.network = new Network(this.directory, options);
@@ -122,12 +130,12 @@ export class Environment {
     this.logLines.push(`${new Date().toISOString().slice(14, 23)} ${source}: ${text}`);
   }
 
-  getDownloadDirectory(role: Role): string {
-    return join(this.directory, `downloads-${role}`);
+  getDownloadDirectory(browserId: string): string {
+    return join(this.directory, `downloads-${browserId}`);
   }
 
-  getProfileDirectory(role: Role): string {
-    return join(this.directory, `profile-${role}`);
+  getProfileDirectory(browserId: string): string {
+    return join(this.directory, `profile-${browserId}`);
   }
 
   /** Kills every process of the device of `role`. Its next tab starts the browser again, with the same profile. */
@@ -138,17 +146,20 @@ export class Environment {
     });
     await (await this.browsers.get(role))?.disconnect();
     this.browsers.delete(role);
+    this.pageServers.delete(role);
   }
 
   /** Opens a tab in the browser of `role`, which hides that browser's other tabs. */
-  async openTab(role: Role, url: string): Promise<Page> {
-    const browser = this.browsers.get(role) ?? this.startBrowser(role);
-    this.browsers.set(role, browser);
-    const page = await (await browser).newPage();
-    page.on("console", (message: ConsoleMessage): void => this.appendLog(role, message.text()));
-    page.on("pageerror", (error: unknown): void => this.appendLog(role, `uncaught ${String(error)}`));
+  async openTab(role: Role, url: string, further?: FurtherBrowser): Promise<Page> {
     const { browsers, hasSafariInterfaces = process.env.GALEWRIGHT_BROWSER === "safari-interfaces" } = this.options;
-    if (hasSafariInterfaces && browsers?.[role] !== "firefox") await restrictToSafariInterfaces(page);
+    const defaultName = process.env.GALEWRIGHT_BROWSER === "firefox" ? "firefox" : "chromium";
+    const { id, name } = further ?? { id: role, name: browsers?.[role] ?? defaultName };
+    const browser = this.browsers.get(id) ?? this.startBrowser(role, id, name);
+    this.browsers.set(id, browser);
+    const page = await (await browser).newPage();
+    page.on("console", (message: ConsoleMessage): void => this.appendLog(id, message.text()));
+    page.on("pageerror", (error: unknown): void => this.appendLog(id, `uncaught ${String(error)}`));
+    if (hasSafariInterfaces && name !== "firefox") await restrictToSafariInterfaces(page);
     await page.evaluateOnNewDocument(NAME_HELPER_SCRIPT + (this.options.initScript ?? bundlePageScript("probe")));
     await page.goto(url);
     return page;
@@ -167,20 +178,23 @@ export class Environment {
     return join(this.options.binaryDirectory ?? BINARY_DIRECTORY, name);
   }
 
-  private async startBrowser(role: Role): Promise<Browser> {
-    await this.network.startProcess(role, [this.getProgramPath("testbed"), "page", PAGE_ADDRESS]).waitForEvent("ready");
-    const { browsers, chromiumFlags, firefoxPreferences = {}, usesPulseAudio, soundCardRoles } = this.options;
-    const name = browsers?.[role] ?? (process.env.GALEWRIGHT_BROWSER === "firefox" ? "firefox" : "chromium");
+  private async startBrowser(role: Role, id: string, name: BrowserName): Promise<Browser> {
+    const pageServer =
+      this.pageServers.get(role) ??
+      this.network.startProcess(role, [this.getProgramPath("testbed"), "page", PAGE_ADDRESS]);
+    this.pageServers.set(role, pageServer);
+    await pageServer.waitForEvent("ready");
+    const { chromiumFlags, firefoxPreferences = {}, usesPulseAudio, soundCardRoles } = this.options;
     const usesRealMicrophone = soundCardRoles?.includes(role);
     const hasCard = usesRealMicrophone === true || (usesPulseAudio === true && name === "firefox");
-    const card = hasCard ? await SoundCard.start(this.network, join(this.directory, `sound-${role}`)) : undefined;
+    const card = hasCard ? await SoundCard.start(this.network, join(this.directory, `sound-${id}`)) : undefined;
     if (card && usesRealMicrophone) this.soundCards.set(role, card);
     return launchBrowser(name, {
       network: this.network,
       role,
-      profileDirectory: this.getProfileDirectory(role),
+      profileDirectory: this.getProfileDirectory(id),
       commandPrefix: this.browserPrefixes.get(role),
-      downloadDirectory: this.getDownloadDirectory(role),
+      downloadDirectory: this.getDownloadDirectory(id),
       chromiumFlags: [
         `--ignore-certificate-errors-spki-list=${this.cluster.listKeyDigests().join()}`,
         ...(chromiumFlags?.[role] ?? []),

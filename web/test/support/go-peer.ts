@@ -9,10 +9,16 @@ export function getReceivedDirectory(environment: Environment): string {
 }
 
 /** Joins the call with the Go SDK, which sends `clip`, a result of ../pages/clip.ts, in a loop. */
-export function startGoPeer(environment: Environment, role: Role, codec: VideoCodec, clip: unknown): NamespaceProcess {
+export function startGoPeer(
+  environment: Environment,
+  role: Role,
+  codec: VideoCodec,
+  clip: unknown,
+  token: string = environment.issueToken(role),
+): NamespaceProcess {
   const options = {
     urls: environment.cluster.urls,
-    token: environment.issueToken(role),
+    token,
     directory: getReceivedDirectory(environment),
     clipFile: join(environment.directory, "clip.json"),
     isH264: codec === "h264",
