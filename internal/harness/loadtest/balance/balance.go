@@ -56,7 +56,10 @@ func New(plan *scenario.Plan, costs []Cost, workerCount int) *Balancer {
 	rank := 0
 	for _, index := range plan.ListInitialSessions() {
 		lastJoinAt = time.Duration(float64(rank) / plan.Cluster.AdmissionPerSecond * float64(time.Second))
-		b.joinTimes[index], rank = lastJoinAt, rank+plan.CountLegs(index)
+		if b.joinTimes[index], rank = lastJoinAt, rank+plan.CountLegs(index); plan.IsGroupCall(index) {
+			// Each participant's standby leg joins too.
+			rank += plan.CountLegs(index)
+		}
 	}
 	for _, planned := range plan.Sites {
 		added := site{sessions: planned.Sessions, neededAt: lastJoinAt}

@@ -144,6 +144,8 @@ func (s *session) buildAdmissionEntry(r *request, now time.Time) *admissionEntry
 	switch {
 	case !s.isReachable(wire.Role_EXPERT, now) || r.isAttempt() && !isFieldReachable:
 		return nil
+	case r.isAttempt() && s.isSpareLeg():
+		built.class, built.since = admission.ClassStandby, r.since.Add(-3*priorityAgeOffset)
 	case r.isAttempt() && grant.Epoch == 0:
 		built.class = admission.ClassJoin
 	case r.isAttempt() || s.awaitsWorkingPath(now):
@@ -191,7 +193,8 @@ func (s *session) handleDecision(decision *nodewire.AdmissionDecision) {
 		s.admissionEntry.estimatedAt = s.shard.config.Clock.Now()
 		s.admissionEntry.expectedAt = s.admissionEntry.estimatedAt.Add(delay)
 		entry, leader := s.admissionEntry, s.shard.leader
-		if entry.class == admission.ClassJoin && entry.expectedAt.After(leader.joinsDrainAt) {
+		isJoin := entry.class == admission.ClassJoin || s.state.Grant.Epoch == 0
+		if isJoin && entry.expectedAt.After(leader.joinsDrainAt) {
 			leader.joinsDrainAt = entry.expectedAt
 		}
 		s.sendQueuedReplies(delay, "waiting for admission")

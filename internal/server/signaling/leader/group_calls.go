@@ -118,3 +118,22 @@ func (s *session) selectLegUpdate() *registry.Command {
 	}
 	return &registry.Command{ChangeCall: &registry.CallChange{CallId: s.state.CallId, UpdateLegs: true}}
 }
+
+// isSpareLeg reports whether the session is a leg to an SFU that no picture waits for: a standby
+// leg that has never joined, or either of a participant's two while the other carries the call.
+func (s *session) isSpareLeg() bool {
+	for _, participant := range s.shard.registry.GetCall(s.state.CallId).GetParticipants() {
+		switch s.state.Id {
+		case participant.SessionId:
+			return s.shard.isHealthy(participant.StandbySessionId)
+		case participant.StandbySessionId:
+			return s.state.Grant.Epoch == 0 || s.shard.isHealthy(participant.SessionId)
+		}
+	}
+	return false
+}
+
+func (s *shard) isHealthy(sessionID string) bool {
+	loaded := s.sessions[sessionID]
+	return loaded != nil && loaded.status == wire.Status_HEALTHY
+}
