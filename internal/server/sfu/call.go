@@ -97,12 +97,18 @@ func (c *call) connectLegLocked(l *leg) {
 		c.unlistLegLocked(l)
 		return
 	}
-	c.server.legCount.Add(1)
+	c.addToLegCount(1)
+}
+
+func (c *call) addToLegCount(delta int64) {
+	if c.server.legCount.Add(delta); c.isStandby {
+		c.server.standbyLegCount.Add(delta)
+	}
 }
 
 // handleLegStop removes the leg or connects it again.
 func (c *call) handleLegStop(l *leg, status engine.Status, hasEnded bool) {
-	c.server.legCount.Add(-1)
+	c.addToLegCount(-1)
 	if hasEnded || status.Reason == wire.Reason_REPLACED || status.Reason == wire.Reason_CLOSED {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

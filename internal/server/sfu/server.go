@@ -39,7 +39,8 @@ type Config struct {
 	SignalingAddresses []string
 	// NodeURLs, if set, replace the URLs that the nodes advertise to peers.
 	NodeURLs []string
-	// MaxLegCount is the number of legs from which no further call is placed here. It defaults to DefaultMaxLegCount.
+	// MaxLegCount is the number of primary legs from which no further call is placed here, and the
+	// number of all legs from which no further standby is. It defaults to DefaultMaxLegCount.
 	MaxLegCount int
 	// ControlTLS, if set, secures the connections to SignalingAddresses, which Dial opens. That defaults to the host's TCP stack.
 	ControlTLS *tls.Config
@@ -83,7 +84,7 @@ type Server struct {
 	// isDraining is an operator's choice, and isStopping the start of Drain.
 	isDraining, isStopping                                        atomic.Bool
 	nodeURLs                                                      atomic.Pointer[[]string]
-	connectionCount, legCount                                     atomic.Int64
+	connectionCount, legCount, standbyLegCount                    atomic.Int64
 	receivedFrameCount, keyframeRequestCount, droppedMessageCount atomic.Uint64
 
 	// mutex protects the fields below. It precedes the mutex of any call.
@@ -145,7 +146,7 @@ func (s *Server) BuildReport() *control.Report {
 	return &control.Report{
 		Id: s.config.ID, Incarnation: s.incarnation, Region: s.config.Region, Zone: s.config.Zone, IsDraining: stats.IsDraining,
 		CallCount: uint32(stats.CallCount), LegCount: uint32(stats.LegCount), MaxLegCount: uint32(stats.MaxLegCount),
-		StorageId: s.storage.getConfirmedID(),
+		StandbyLegCount: uint32(s.standbyLegCount.Load()), StorageId: s.storage.getConfirmedID(),
 	}
 }
 

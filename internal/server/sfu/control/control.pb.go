@@ -28,6 +28,8 @@ type Report struct {
 	// The identity of the SFU's storage, once most signaling nodes have named the same.
 	StorageId string `protobuf:"bytes,130,opt,name=storage_id,json=storageId,proto3" json:"storageId,omitempty"`
 	Zone      string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The part of leg_count that is standby legs.
+	StandbyLegCount uint32 `protobuf:"varint,9,opt,name=standby_leg_count,json=standbyLegCount,proto3" json:"standbyLegCount,omitempty"`
 }
 
 func (x *Report) Reset() {
@@ -97,6 +99,13 @@ func (x *Report) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Report) GetStandbyLegCount() uint32 {
+	if x != nil {
+		return x.StandbyLegCount
+	}
+	return 0
 }
 
 // Sent by the node when it has news, and at least in each KeepaliveInterval.
@@ -195,6 +204,7 @@ func (m *Report) CloneVT() *Report {
 	r.MaxLegCount = m.MaxLegCount
 	r.StorageId = m.StorageId
 	r.Zone = m.Zone
+	r.StandbyLegCount = m.StandbyLegCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -270,6 +280,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.Zone != that.Zone {
+		return false
+	}
+	if this.StandbyLegCount != that.StandbyLegCount {
 		return false
 	}
 	if this.StorageId != that.StorageId {
@@ -373,6 +386,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.StandbyLegCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StandbyLegCount))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Zone) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Zone)
@@ -548,6 +566,7 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LegCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxLegCount)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StandbyLegCount)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.StorageId)
 	n += len(m.unknownFields)
 	return n
@@ -684,6 +703,15 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Zone = v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyLegCount", wireType)
+			}
+			m.StandbyLegCount = 0
+			m.StandbyLegCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)

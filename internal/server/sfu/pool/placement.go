@@ -190,7 +190,7 @@ func (p *placer) placeSlot(call *registry.Call, key slot) *registry.SFUAssignmen
 		return nil
 	}
 	legCount := countRemainingParticipants(call)
-	chosen := p.chooseSFU(legCount, func(candidate *control.Report) []int {
+	chosen := p.chooseSFU(legCount, key.isStandby, func(candidate *control.Report) []int {
 		distance := p.measureDistance(call, candidate)
 		if !key.isStandby {
 			return []int{distance, countTrue(candidate.Id == call.StandbySfu.GetSfuId())}
@@ -231,15 +231,22 @@ func (p *placer) measureDistance(call *registry.Call, candidate *control.Report)
 }
 
 // chooseSFU returns the SFU with room for legCount legs that has the least rank, and then the least load, or nil.
-func (p *placer) chooseSFU(legCount int, getRank func(*control.Report) []int) (chosen *control.Report) {
-	proposedCounts := map[string]int{}
-	for _, recent := range p.proposals {
-		proposedCounts[recent.SfuId] += recent.legCount
+// Standby legs are idle, and take no room from primary ones.
+func (p *placer) chooseSFU(legCount int, isStandby bool, getRank func(*control.Report) []int) (chosen *control.Report) {
+	proposedCounts, proposedStandbyCounts := map[string]int{}, map[string]int{}
+	for key, recent := range p.proposals {
+		if proposedCounts[recent.SfuId] += recent.legCount; key.isStandby {
+			proposedStandbyCounts[recent.SfuId] += recent.legCount
+		}
 	}
 	var leastLoad float64
 	for _, status := range p.listStatuses() {
-		load := float64(int(status.LegCount)+proposedCounts[status.Id]+legCount) / float64(status.MaxLegCount)
-		if !status.IsAlive || status.IsDraining || load > 1 {
+		count := int(status.LegCount) + proposedCounts[status.Id] + legCount
+		load := float64(count) / float64(status.MaxLegCount)
+		if !isStandby {
+			count -= int(status.StandbyLegCount) + proposedStandbyCounts[status.Id]
+		}
+		if !status.IsAlive || status.IsDraining || count > int(status.MaxLegCount) {
 			continue
 		}
 		if chosen == nil || cmp.Or(slices.Compare(getRank(status.Report), getRank(chosen)), cmp.Compare(load, leastLoad)) < 0 {

@@ -153,3 +153,20 @@ func TestStandbyStaysWhileItCarriesTheCallOfADeadSFU(t *testing.T) {
 	c.runFor(2 * silenceTimeout)
 	require.Equal(t, []string{"eu2", "eu1"}, []string{call.Sfu.SfuId, call.StandbySfu.SfuId})
 }
+
+func TestStandbyLegsKeepNoCallOutOfItsRegion(t *testing.T) {
+	c, call := newStandbyCluster("eu1", "us1")
+	for _, report := range c.reports {
+		report.LegCount, report.StandbyLegCount = 100, 4
+	}
+	for range 2 {
+		for _, report := range c.reports {
+			c.handleReport(report)
+		}
+		for _, change := range c.placeCalls(c.calls) {
+			require.Nil(t, change.AssignStandbySfu, "a standby needs room beside all legs")
+			call.Sfu = change.AssignSfu
+		}
+	}
+	require.Equal(t, "eu1", call.Sfu.GetSfuId())
+}
