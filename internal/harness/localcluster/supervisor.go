@@ -116,7 +116,7 @@ func (s *supervisor) CheckProcess(_ subprocess.Empty, _ *subprocess.Empty) error
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.process != nil && s.process.HasExited() {
-		return fmt.Errorf("the process exited unexpectedly; see %s", s.logPath)
+		return fmt.Errorf("the process (%s) exited unexpectedly; see %s", s.process.DescribeExit(), s.logPath)
 	}
 	return nil
 }

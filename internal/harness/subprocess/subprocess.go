@@ -107,6 +107,9 @@ func (p *Process) Kill() {
 	<-p.exited
 }
 
+// DescribeExit returns the exit code or the signal of a child that has exited.
+func (p *Process) DescribeExit() string { return p.command.ProcessState.String() }
+
 // HasExited reports whether the child has exited.
 func (p *Process) HasExited() bool {
 	select {
