@@ -43,8 +43,10 @@ function* generateTrials(photoPath: string): Generator<Trial> {
   for (let round = 1; round <= Number(flags.rounds); round++) {
     const cases = [...listCases(), ...listSpeechCases(round, flags.traces, flags["trace-start"].map(Number))];
     for (const benchmarkCase of cases.filter(({ name }: BenchmarkCase): boolean => casePattern.test(name))) {
-      for (const system of systems)
+      for (const base of systems) {
+        const system = benchmarkCase.isGroupCall ? { ...base, ...base.groupVariant } : base;
         if (supportsCase(system, benchmarkCase)) yield { benchmarkCase, system, round, photoBase64, warmUpMs };
+      }
     }
   }
 }

@@ -3,7 +3,7 @@
 import type { Page } from "puppeteer-core";
 import type { Role } from "../../src/index.js";
 import { createRandomFile } from "../support/call.js";
-import { BLANK_URL, bundlePageScript, type Environment } from "../support/environment.js";
+import { BLANK_URL, bundlePageScript, type Environment, type FurtherBrowser } from "../support/environment.js";
 import { startGoPeer } from "../support/go-peer.js";
 import type { NamespaceProcess } from "../support/process.js";
 import type { ClientOptions, SoundSource } from "./pages/client.js";
@@ -45,8 +45,9 @@ export class BrowserPeer implements Peer {
     photoBase64: string,
     soundSource: SoundSource,
     libraryScript: string = "",
+    further?: FurtherBrowser,
   ): Promise<BrowserPeer> {
-    const page = await environment.openTab(options.role, BLANK_URL);
+    const page = await environment.openTab(options.role, BLANK_URL, further);
     if (soundSource === "script") {
       // The recorder's worklet is a blob.
       await page.setBypassCSP(true);

@@ -15,14 +15,19 @@ export interface System {
   libraryScript?: string;
   /** Starts what the environment has not started. */
   startServers?: (environment: Environment) => Promise<void>;
-  getClientOptions: (environment: Environment, role: Role) => ClientOptions;
+  /** `name` is the role, except for the further experts of a group call. */
+  getClientOptions: (environment: Environment, role: Role, name: string) => ClientOptions | Promise<ClientOptions>;
   /** Drops the packets that match `expression` on the route that normally carries media. */
   dropMediaPackets: (network: Network, expression: string) => Promise<void>;
+  /** What differs in a group call. A system without an SFU lacks it. */
+  groupVariant?: Partial<System>;
 }
 
 const SECRET: string = randomBytes(32).toString("hex");
 const RELAY_ADDRESS: string = SERVER_ADDRESSES[RELAY_HOST];
 const LIVEKIT_PORTS = { signaling: 7880, tcp: 7881, udp: 7882 } as const;
+/** The ephemeral ports of the servers' namespace in a group call. They end below the relays' allocations. */
+const SFU_PORTS = [32768, 49151] as const;
 const SERVER_START_MS = 3000;
 const TIMELY_AUDIO_DELAY_MS = 700;
 
@@ -42,20 +47,42 @@ async function startSignaling({ network, directory }: Environment, ...upstreamPo
   await sleep(SERVER_START_MS);
 }
 
+function dropServerPackets(network: Network, udpPorts: string | number, expression: string): Promise<void> {
+  return network.addFaultRules(
+    `ip saddr 10.1.0.0/16 udp dport ${udpPorts} ${expression} drop`,
+    `ip daddr 10.1.0.0/16 udp sport ${udpPorts} ${expression} drop`,
+  );
+}
+
 function createGalewright(name: string, binaryDirectory: string | undefined): System {
+  const buildOptions = ({ cluster }: Environment, role: Role, token: string): ClientOptions => ({
+    client: "galewright",
+    role,
+    urls: cluster.urls,
+    token,
+    standardsOnly: name.startsWith("standards-only"),
+    codec: name.startsWith("av1") ? "av1" : undefined,
+    maxAudioDelay: name.startsWith("timely") ? TIMELY_AUDIO_DELAY_MS : undefined,
+  });
   return {
     name,
     environmentOptions: { binaryDirectory },
-    getClientOptions: (environment: Environment, role: Role): ClientOptions => ({
-      client: "galewright",
-      role,
-      urls: environment.cluster.urls,
-      token: environment.issueToken(role),
-      standardsOnly: name.startsWith("standards-only"),
-      codec: name.startsWith("av1") ? "av1" : undefined,
-      maxAudioDelay: name.startsWith("timely") ? TIMELY_AUDIO_DELAY_MS : undefined,
-    }),
+    getClientOptions: (environment: Environment, role: Role): ClientOptions =>
+      buildOptions(environment, role, environment.issueToken(role)),
     dropMediaPackets: dropDirectPackets,
+    groupVariant: {
+      environmentOptions: { binaryDirectory, sfuCount: 2 },
+      startServers: async ({ network }: Environment): Promise<void> => {
+        await network.runScript("servers", `sysctl -qw net.ipv4.ip_local_port_range='${SFU_PORTS.join(" ")}'`);
+      },
+      getClientOptions: async (environment: Environment, role: Role, person: string): Promise<ClientOptions> => {
+        const invitation =
+          role === "field" ? `calls create call --topology sfu --field ${person}` : `calls add call ${person}`;
+        return buildOptions(environment, role, await environment.cluster.issueParticipantToken(invitation));
+      },
+      dropMediaPackets: (network: Network, expression: string): Promise<void> =>
+        dropServerPackets(network, SFU_PORTS.join("-"), expression),
+    },
   };
 }
 
@@ -90,17 +117,15 @@ function createLiveKit(directory: string): System {
       ]);
       return startSignaling(environment, String(LIVEKIT_PORTS.signaling));
     },
-    getClientOptions: ({ cluster }: Environment, role: Role): ClientOptions => ({
+    getClientOptions: ({ cluster }: Environment, role: Role, name: string): ClientOptions => ({
       client: "livekit",
       role,
       urls: cluster.urls,
-      token: signToken("bench", SECRET, { iss: "bench", sub: role, video: { room: "call", roomJoin: true } }),
+      token: signToken("bench", SECRET, { iss: "bench", sub: name, video: { room: "call", roomJoin: true } }),
     }),
     dropMediaPackets: (network: Network, expression: string): Promise<void> =>
-      network.addFaultRules(
-        `udp dport ${LIVEKIT_PORTS.udp} ${expression} drop`,
-        `udp sport ${LIVEKIT_PORTS.udp} ${expression} drop`,
-      ),
+      dropServerPackets(network, LIVEKIT_PORTS.udp, expression),
+    groupVariant: {},
   };
 }
 

@@ -8,7 +8,7 @@ import { findRecoveryTime } from "./metrics.js";
 import { BrowserPeer, GoPeer, type Peer } from "./peers.js";
 import { Conversation } from "./speech/conversation.js";
 import type { System } from "./systems.js";
-import type { TrialLog } from "./trial-log.js";
+import type { PageLog, TrialLog } from "./trial-log.js";
 import { measureUnmuteDelays } from "./unmute.js";
 import { confineToOneCore, startUsageMeter } from "./usage.js";
 
@@ -29,29 +29,43 @@ export interface Trial {
   warmUpMs: number;
 }
 
-/** Returns the field peer and the expert. */
-async function openPeers(environment: Environment, trial: Trial): Promise<[Peer, Peer]> {
+/** Returns the field peer and the experts. */
+async function openPeers(environment: Environment, trial: Trial): Promise<[Peer, Peer, ...Peer[]]> {
   const { system, benchmarkCase, photoBase64 } = trial;
-  const openBrowser = async (role: Role): Promise<BrowserPeer> => {
-    const options = system.getClientOptions(environment, role);
+  const openBrowser = async (role: Role, id: string = role): Promise<BrowserPeer> => {
+    const options = await system.getClientOptions(environment, role, id);
+    const further = id === role ? undefined : ({ id, name: "chromium" } as const);
     const soundSource = benchmarkCase.usesSoundCards ? "device" : benchmarkCase.hasSpeech ? "script" : "voice";
-    const peer = await BrowserPeer.open(environment, options, photoBase64, soundSource, system.libraryScript);
+    const peer = await BrowserPeer.open(environment, options, photoBase64, soundSource, system.libraryScript, further);
     if (role === "field" && benchmarkCase.throttlingRate)
       await peer.page.emulateCPUThrottling(benchmarkCase.throttlingRate);
     return peer;
   };
-  const { goRole } = benchmarkCase;
+  const { goRole, isGroupCall } = benchmarkCase;
+  if (isGroupCall) {
+    // The field peer's invitation creates the call.
+    const field = await openBrowser("field");
+    const experts = [openBrowser("expert"), openBrowser("expert", "second"), openBrowser("expert", "third")] as const;
+    return [field, ...(await Promise.all(experts))];
+  }
   if (!goRole) return Promise.all([openBrowser("field"), openBrowser("expert")]);
   const browser = await openBrowser(goRole === "field" ? "expert" : "field");
   const goPeer = new GoPeer(environment, goRole, await browser.encodeScene());
   return goRole === "field" ? [goPeer, browser] : [browser, goPeer];
 }
 
-async function waitForRecovery(expert: Peer, routeTime: number): Promise<void> {
+async function readSlowestLog(experts: Peer[], routeTime: number): Promise<PageLog> {
+  const logs = await Promise.all(experts.map(async (expert: Peer): Promise<PageLog> => expert.readLog()));
+  return logs.reduce((slowest: PageLog, log: PageLog): PageLog =>
+    findRecoveryTime(log.pictures, routeTime) > findRecoveryTime(slowest.pictures, routeTime) ? log : slowest,
+  );
+}
+
+async function waitForRecovery(experts: Peer[], routeTime: number): Promise<void> {
   let recoveryTime = Infinity;
   while (Date.now() < Math.min(routeTime + RECOVERY_TIMEOUT_MS, recoveryTime + OBSERVATION_MS)) {
     await sleep(1000);
-    recoveryTime = findRecoveryTime((await expert.readLog()).pictures, routeTime);
+    recoveryTime = findRecoveryTime((await readSlowestLog(experts, routeTime)).pictures, routeTime);
   }
 }
 
@@ -61,13 +75,14 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
   // A trace starts with the first packet on its link.
   network.setLinkState("down");
   if (benchmarkCase.isRelayed) await network.dropDirectPackets();
-  const [[field, expert]] = await Promise.all([openPeers(environment, trial), system.startServers?.(environment)]);
+  const [[field, ...experts]] = await Promise.all([openPeers(environment, trial), system.startServers?.(environment)]);
+  const [expert] = experts;
   if (benchmarkCase.usesOneCore) await confineToOneCore(network, "field");
   const speechSeconds = (benchmarkCase.seconds ?? 0) + (SPEECH_LEAD_MS + SPEECH_TAIL_MS) / 1000;
   const conversation = benchmarkCase.hasSpeech
     ? await Conversation.prepare(environment, trial.round, speechSeconds)
     : undefined;
-  await expert.joinCall();
+  for (const joining of experts) await joining.joinCall();
   await sleep(2000);
   network.setLinkState("up");
   const warmUpEndTime = Date.now() + (benchmarkCase.warmUpMs ?? trial.warmUpMs);
@@ -77,7 +92,7 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
     await conversation.startTalking({ field: field.page, expert: expert.page });
   }
   await sleep(warmUpEndTime - 2000 - Date.now());
-  await Promise.all([sleep(2000), expert.startCounters()]);
+  await Promise.all([sleep(2000), ...experts.map(async (counted: Peer): Promise<void> => counted.startCounters())]);
 
   const getUsage = await startUsageMeter(network);
   const startTime = Date.now();
@@ -85,7 +100,7 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
   if (benchmarkCase.sendsFile) await field.sendFile();
   if (benchmarkCase.injectFault) {
     await benchmarkCase.injectFault(network, system);
-    await waitForRecovery(expert, (routeTime = Date.now()));
+    await waitForRecovery(experts, (routeTime = Date.now()));
   }
   const unmuteDelays = benchmarkCase.mutesMicrophone ? await measureUnmuteDelays(environment) : undefined;
   await sleep(1000 * (benchmarkCase.seconds ?? 0));
@@ -99,14 +114,14 @@ async function measureCall(environment: Environment, trial: Trial): Promise<Tria
     endTime,
     usage,
     field: await field.readLog(),
-    expert: await expert.readLog(),
+    expert: await readSlowestLog(experts, routeTime ?? startTime),
     words: await conversation?.scoreSpeech(),
     unmuteDelays,
     consoleLines: environment.logLines,
   };
 }
 
-/** Runs one call with a new network, new servers and two new browsers. */
+/** Runs one call with a new network, new servers and new browsers. */
 export function runTrial(trial: Trial): Promise<TrialLog> {
   const seed = createHash("sha256").update(`${trial.benchmarkCase.name}/${trial.round}`).digest().readUInt32BE();
   return Environment.run((environment: Environment): Promise<TrialLog> => measureCall(environment, trial), {
