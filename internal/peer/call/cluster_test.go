@@ -43,6 +43,8 @@ type cluster struct {
 	pathEnds map[string][]*pathEnd
 	// isFrozen stops the registry, as the loss of its majority does.
 	isFrozen bool
+	// lacksAdmissions leaves each request that needs one unanswered, as a long queue does.
+	lacksAdmissions bool
 	// hasExpiredTokens refuses the hello of each new socket.
 	hasExpiredTokens bool
 	// attemptCounts and freezeCounts hold the attempts that peers have begun and their reports of freezes, by session.
@@ -167,7 +169,7 @@ func (c *cluster) handleRequest(s *socket, request *wire.Request) {
 		wrapped.Admitted, wrapped.Relay = true, &registry.Placement{Config: &wire.PathConfig{Kind: wire.PathKind_RELAY, RelayId: "relay"}}
 	}
 	// A join waits for the other role.
-	if c.registry.GetSession(s.sessionID).GetPeer(s.role.Other()) == nil && request.NeedsAdmission() {
+	if (c.registry.GetSession(s.sessionID).GetPeer(s.role.Other()) == nil || c.lacksAdmissions) && request.NeedsAdmission() {
 		return
 	}
 	result := c.applyCommand(&registry.Command{SessionId: s.sessionID, Request: wrapped})

@@ -128,6 +128,25 @@ func TestStandbyTakesOverWithoutTheRegistry(t *testing.T) {
 	}
 }
 
+func TestStandbyIsNotMovedWhileThePrimaryLegsWaitForAdmission(t *testing.T) {
+	forEachSeed(t, registry.Topology_TOPOLOGY_SFU, func(t *testing.T, c *cluster) {
+		field, expert := c.startPair(cellular)
+		killedAt, standby := c.Now(), c.getCall().StandbySfu
+		c.lacksAdmissions = true
+		c.findSFU(c.getCall().Sfu).kill()
+		c.RunFor(2 * time.Second)
+		require.Equal(t, standby.SfuId, c.getCall().Sfu.SfuId)
+		c.startSFU()
+		c.RunFor(time.Minute)
+		require.LessOrEqual(t, expert.findLongestGap(killedAt), 700*time.Millisecond)
+
+		c.lacksAdmissions = false
+		c.RunFor(time.Minute)
+		require.NotEqual(t, standby.SfuId, c.getCall().StandbySfu.SfuId)
+		c.waitForKind(true, field, expert)
+	})
+}
+
 func TestRejoinOfThePrimaryLegDoesNotDelayTheStandby(t *testing.T) {
 	forEachSeed(t, registry.Topology_TOPOLOGY_SFU, func(t *testing.T, c *cluster) {
 		field, expert := c.startPair(geo)

@@ -38,7 +38,7 @@ type Class int
 
 // The request classes.
 const (
-	// ClassStandby allocates a standby relay path, only from otherwise unused budget.
+	// ClassStandby allocates a standby relay path or joins a spare leg, only from otherwise unused budget.
 	ClassStandby Class = iota
 	// ClassJoin starts a new session.
 	ClassJoin

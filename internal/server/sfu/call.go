@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine"
@@ -36,6 +37,8 @@ type call struct {
 	// isStandby is true if the legs are the standby ones, which carry no files.
 	isStandby bool
 	logger    *slog.Logger
+	// isActive is true if a device used its leg at the newest synchronization.
+	isActive atomic.Bool
 
 	// mutex protects the fields below, and the legs. It precedes the mutex of any session.
 	mutex sync.Mutex
@@ -193,6 +196,7 @@ func (c *call) synchronize() {
 		members[index] = l.describeLocked()
 		c.files.trackDeviceLocked(l)
 	}
+	c.isActive.Store(slices.ContainsFunc(c.legs, (*leg).isActiveLocked))
 	c.pauseUploadingLegsLocked()
 	participants := c.listParticipantsLocked(now)
 	members = c.recording.appendMemberLocked(now, members)

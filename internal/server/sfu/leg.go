@@ -80,6 +80,10 @@ func (l *leg) Decode(frame wire.Frame) error {
 // Reset implements native.Decoder. The next frame is a keyframe, which replaces those that wait.
 func (*leg) Reset() {}
 
+func (l *leg) isActiveLocked() bool {
+	return l.state.Instance != 0 && l.state.IsConnected && l.state.Use == wire.LegUse_LEG_USE_ACTIVE
+}
+
 func (l *leg) describeLocked() forwarding.Member {
 	return forwarding.Member{
 		ID: l.participant.Id, Role: l.participant.Role, Speaker: uint8(l.participant.Speaker),

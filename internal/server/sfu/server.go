@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,7 +148,8 @@ func (s *Server) BuildReport() *control.Report {
 	return &control.Report{
 		Id: s.config.ID, Incarnation: s.incarnation, Region: s.config.Region, Zone: s.config.Zone, IsDraining: stats.IsDraining,
 		CallCount: uint32(stats.CallCount), LegCount: uint32(stats.LegCount), MaxLegCount: uint32(stats.MaxLegCount),
-		StandbyLegCount: uint32(s.standbyLegCount.Load()), StorageId: s.storage.getConfirmedID(),
+		StandbyLegCount: uint32(s.standbyLegCount.Load()), ActiveStandbyCallIds: s.listActiveStandbys(),
+		StorageId: s.storage.getConfirmedID(),
 	}
 }
 
@@ -156,6 +159,19 @@ func (s *Server) selectDriver() Driver {
 		return s.driver
 	}
 	return s.hostDrivers.findLeastLoaded()
+}
+
+// listActiveStandbys returns control.Report.ActiveStandbyCallIds.
+func (s *Server) listActiveStandbys() (callIDs []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, served := range s.calls {
+		if callID, isStandby := strings.CutSuffix(key, standbyKeySuffix); isStandby && served.isActive.Load() {
+			callIDs = append(callIDs, callID)
+		}
+	}
+	slices.Sort(callIDs)
+	return callIDs
 }
 
 func (s *Server) listNodeURLs() []string { return *s.nodeURLs.Load() }

@@ -30,6 +30,8 @@ type Report struct {
 	Zone      string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The part of leg_count that is standby legs.
 	StandbyLegCount uint32 `protobuf:"varint,9,opt,name=standby_leg_count,json=standbyLegCount,proto3" json:"standbyLegCount,omitempty"`
+	// The calls that their standby legs on this SFU carry, sorted.
+	ActiveStandbyCallIds []string `protobuf:"bytes,10,rep,name=active_standby_call_ids,json=activeStandbyCallIds,proto3" json:"activeStandbyCallIds,omitempty"`
 }
 
 func (x *Report) Reset() {
@@ -106,6 +108,13 @@ func (x *Report) GetStandbyLegCount() uint32 {
 		return x.StandbyLegCount
 	}
 	return 0
+}
+
+func (x *Report) GetActiveStandbyCallIds() []string {
+	if x != nil {
+		return x.ActiveStandbyCallIds
+	}
+	return nil
 }
 
 // Sent by the node when it has news, and at least in each KeepaliveInterval.
@@ -205,6 +214,7 @@ func (m *Report) CloneVT() *Report {
 	r.StorageId = m.StorageId
 	r.Zone = m.Zone
 	r.StandbyLegCount = m.StandbyLegCount
+	r.ActiveStandbyCallIds = protobuf_go_lite.CloneSlice(m.ActiveStandbyCallIds)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -283,6 +293,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.StandbyLegCount != that.StandbyLegCount {
+		return false
+	}
+	if !protobuf_go_lite.EqualSlice(this.ActiveStandbyCallIds, that.ActiveStandbyCallIds) {
 		return false
 	}
 	if this.StorageId != that.StorageId {
@@ -386,6 +399,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.ActiveStandbyCallIds) > 0 {
+		for iNdEx := len(m.ActiveStandbyCallIds) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.ActiveStandbyCallIds[iNdEx])
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if m.StandbyLegCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StandbyLegCount))
@@ -567,6 +587,7 @@ func (m *Report) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxLegCount)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Zone)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StandbyLegCount)
+	n += protobuf_go_lite.SizeStringSlice(1, m.ActiveStandbyCallIds)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.StorageId)
 	n += len(m.unknownFields)
 	return n
@@ -712,6 +733,16 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveStandbyCallIds", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ActiveStandbyCallIds = append(m.ActiveStandbyCallIds, v)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)

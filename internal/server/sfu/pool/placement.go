@@ -26,7 +26,7 @@ const (
 	proposalTimeout = time.Second
 	// drainInterval spaces the moves off draining SFUs, whose legs all need an admission.
 	drainInterval = 250 * time.Millisecond
-	// sharingTimeout is how long a call's standby stays on the SFU that has become its primary one.
+	// sharingTimeout is how long a call's idle standby stays on the SFU that has become its primary one.
 	sharingTimeout = 30 * time.Second
 	// deadRetention is how long operators still see an SFU that has stopped reporting.
 	deadRetention = time.Hour
@@ -180,10 +180,11 @@ func (p *placer) placeSlot(call *registry.Call, key slot) *registry.SFUAssignmen
 	current, primary := key.getAssignment(call), p.findServer(call.Sfu)
 	server := p.findServer(current)
 	isDraining := server.GetIsDraining() && p.now >= p.nextDrainAt
-	// The standby legs may carry the call until the primary ones have rejoined.
 	isShared := key.isStandby && p.now-p.calls[call.Id].separateAt >= sharingTimeout
+	// The standby legs carry the call until the primary ones have rejoined, and their move would interrupt it.
+	_, isActive := slices.BinarySearch(server.GetActiveStandbyCallIds(), call.Id)
 	switch {
-	case server != nil && !isDraining && !isShared,
+	case server != nil && !isDraining && !isShared, key.isStandby && isActive,
 		current != nil && p.sfus[current.SfuId] == nil && p.now < startupDelay,
 		p.proposals[key].GetSequence() > current.GetSequence(),
 		key.isStandby && (primary == nil || server == nil && !call.NeedsStandbySFU()):
