@@ -151,7 +151,7 @@ type ClientMessage struct {
 	ReceivedRecordCount uint64 `protobuf:"varint,11,opt,name=received_record_count,json=receivedRecordCount,proto3" json:"receivedRecordCount,omitempty"`
 	// For each of requests: the time since it was first queued for admission, or 0. It keeps the position on a new socket.
 	QueuedMs []uint32 `protobuf:"varint,15,rep,packed,name=queued_ms,json=queuedMs,proto3" json:"queuedMs,omitempty"`
-	// With Hello.dates_start, once after the first pong: the socket's clock at which the instance started.
+	// With Hello.reports_start_time, once after the first pong: the socket's clock at which the instance started.
 	InstanceStartedAtMs *int64 `protobuf:"zigzag64,20,opt,name=instance_started_at_ms,json=instanceStartedAtMs,proto3,oneof" json:"instanceStartedAtMs,omitempty"`
 	// With a report of HEALTHY or PAUSED: the age of its evidence. The lease ends that much earlier.
 	EvidenceAgeMs uint32 `protobuf:"varint,12,opt,name=evidence_age_ms,json=evidenceAgeMs,proto3" json:"evidenceAgeMs,omitempty"`
@@ -532,7 +532,7 @@ type Hello struct {
 	// Continues the incomplete list of an earlier socket.
 	TransferCursor *TransferCursor `protobuf:"bytes,15,opt,name=transfer_cursor,json=transferCursor,proto3" json:"transferCursor,omitempty"`
 	// The peer sends ClientMessage.instance_started_at_ms. Until then it replaces no instance of another store.
-	DatesStart bool `protobuf:"varint,20,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
+	ReportsStartTime bool `protobuf:"varint,20,opt,name=reports_start_time,json=reportsStartTime,proto3" json:"reportsStartTime,omitempty"`
 	// On a bridge: the instance's key, without bridge_urls. With it, an expired token can resume the instance.
 	TunnelKey *TunnelKey `protobuf:"bytes,30,opt,name=tunnel_key,json=tunnelKey,proto3" json:"tunnelKey,omitempty"`
 	// Opens this secondary leg instead of the token's session, if its ID derives from that session; see FormatLegID.
@@ -623,9 +623,9 @@ func (x *Hello) GetTransferCursor() *TransferCursor {
 	return nil
 }
 
-func (x *Hello) GetDatesStart() bool {
+func (x *Hello) GetReportsStartTime() bool {
 	if x != nil {
-		return x.DatesStart
+		return x.ReportsStartTime
 	}
 	return false
 }
@@ -948,7 +948,7 @@ type SocketError struct {
 	UnconfirmedTransfers []uint64 `protobuf:"fixed64,40,rep,packed,name=unconfirmed_transfers,json=unconfirmedTransfers,proto3" json:"unconfirmedTransfers,omitempty"`
 	// Replaces those two for a session whose transfers a restored backup may lack: only these outcomes are final.
 	FinalTransfers []uint64 `protobuf:"fixed64,41,rep,packed,name=final_transfers,json=finalTransfers,proto3" json:"finalTransfers,omitempty"`
-	// With NODE_OVERLOADED, for a peer with Hello.dates_start: the node reaches no registry. It keeps the socket open
+	// With NODE_OVERLOADED, for a peer with Hello.reports_start_time: the node reaches no registry. It keeps the socket open
 	// for ServerMessage.device_choices, and the peer closes it once a node has accepted another.
 	KeepsSocket bool `protobuf:"varint,50,opt,name=keeps_socket,json=keepsSocket,proto3" json:"keepsSocket,omitempty"`
 	// With NODE_OVERLOADED: the cluster has capacity, so the peer may dial each other node once before retry_after_ms.
@@ -1973,7 +1973,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.StoredCreatedAtMs = m.StoredCreatedAtMs
 	r.MeasuresRegions = m.MeasuresRegions
 	r.AcceptsPages = m.AcceptsPages
-	r.DatesStart = m.DatesStart
+	r.ReportsStartTime = m.ReportsStartTime
 	r.LegSessionId = m.LegSessionId
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	r.UnfinishedTransfers = protobuf_go_lite.CloneSlice(m.UnfinishedTransfers)
@@ -2783,7 +2783,7 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if !protobuf_go_lite.IsEqualVT(this.TransferCursor, that.TransferCursor) {
 		return false
 	}
-	if this.DatesStart != that.DatesStart {
+	if this.ReportsStartTime != that.ReportsStartTime {
 		return false
 	}
 	if !protobuf_go_lite.IsEqualVT(this.TunnelKey, that.TunnelKey) {
@@ -4123,8 +4123,8 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.DatesStart {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DatesStart)
+	if m.ReportsStartTime {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReportsStartTime)
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -5910,7 +5910,7 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.TransferCursor.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeBoolNonZero(2, m.DatesStart)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ReportsStartTime)
 	if m.TunnelKey != nil {
 		l = m.TunnelKey.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -7236,14 +7236,14 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DatesStart", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsStartTime", wireType)
 			}
 			var v bool
 			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.DatesStart = bool(v)
+			m.ReportsStartTime = bool(v)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TunnelKey", wireType)

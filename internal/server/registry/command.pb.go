@@ -534,7 +534,7 @@ type RegisterInstance struct {
 	// Ignored before format 3.
 	Site string `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
 	// As in the peer's hello. It and age_ms are ignored before format 4.
-	DatesStart bool `protobuf:"varint,8,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
+	ReportsStartTime bool `protobuf:"varint,8,opt,name=reports_start_time,json=reportsStartTime,proto3" json:"reportsStartTime,omitempty"`
 	// The time since the instance started, if it is known yet.
 	AgeMs *int64 `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3,oneof" json:"ageMs,omitempty"`
 	// The token's "iat" claim, in Unix seconds. Ignored before format 4.
@@ -598,9 +598,9 @@ func (x *RegisterInstance) GetSite() string {
 	return ""
 }
 
-func (x *RegisterInstance) GetDatesStart() bool {
+func (x *RegisterInstance) GetReportsStartTime() bool {
 	if x != nil {
-		return x.DatesStart
+		return x.ReportsStartTime
 	}
 	return false
 }
@@ -952,7 +952,7 @@ func (m *RegisterInstance) CloneVT() *RegisterInstance {
 	r.WasRegistered = m.WasRegistered
 	r.Subject = m.Subject
 	r.Site = m.Site
-	r.DatesStart = m.DatesStart
+	r.ReportsStartTime = m.ReportsStartTime
 	r.TokenIssuedAt = m.TokenIssuedAt
 	r.TokenMarginS = m.TokenMarginS
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
@@ -1293,7 +1293,7 @@ func (this *RegisterInstance) EqualVT(that *RegisterInstance) bool {
 	if this.Site != that.Site {
 		return false
 	}
-	if this.DatesStart != that.DatesStart {
+	if this.ReportsStartTime != that.ReportsStartTime {
 		return false
 	}
 	if !protobuf_go_lite.EqualPtr(this.AgeMs, that.AgeMs) {
@@ -2006,8 +2006,8 @@ func (m *RegisterInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.DatesStart {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DatesStart)
+	if m.ReportsStartTime {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReportsStartTime)
 		i--
 		dAtA[i] = 0x40
 	}
@@ -2426,7 +2426,7 @@ func (m *RegisterInstance) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasRegistered)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.DatesStart)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReportsStartTime)
 	n += protobuf_go_lite.SizeVarintPtr(1, m.AgeMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TokenIssuedAt)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.TokenMarginS)
@@ -3409,14 +3409,14 @@ func (m *RegisterInstance) UnmarshalVT(dAtA []byte) error {
 			m.Site = v
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DatesStart", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsStartTime", wireType)
 			}
 			var v bool
 			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.DatesStart = bool(v)
+			m.ReportsStartTime = bool(v)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)

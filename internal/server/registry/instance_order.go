@@ -44,7 +44,8 @@ func (s *Session) NeedsStartTime(role wire.Role) bool {
 // checkStartOrder decides whether the instance of command may replace that of p, which may be nil.
 func (p *Participant) checkStartOrder(command *RegisterInstance, version format, timeMs int64) Result {
 	switch {
-	case p == nil || version.getRules().ignoresStartOrder || !command.DatesStart || p.Peer.Instance.StoreId == command.Instance.StoreId:
+	case p == nil || version.getRules().ignoresStartOrder || !command.ReportsStartTime ||
+		p.Peer.Instance.StoreId == command.Instance.StoreId:
 		return applied
 	case command.AgeMs == nil:
 		return startUnknown
@@ -61,7 +62,7 @@ func (p *Participant) checkStartOrder(command *RegisterInstance, version format,
 }
 
 func (m *mutation) recordStartTime(participant *Participant, command *RegisterInstance) {
-	if !m.rules.ignoresStartOrder && command.DatesStart {
+	if !m.rules.ignoresStartOrder && command.ReportsStartTime {
 		participant.StartedAtMs, participant.IsStartPending = m.readStartClock()-command.GetAgeMs(), command.AgeMs == nil
 	}
 }

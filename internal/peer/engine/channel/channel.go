@@ -41,7 +41,7 @@ type Channel struct {
 	FillReport func(now time.Duration, report *wire.Report)
 	// GetEvidenceAge, if set, returns the age of the evidence for a report of HEALTHY or PAUSED.
 	GetEvidenceAge func(now time.Duration) time.Duration
-	// Start is required with Hello.DatesStart.
+	// Start is required with Hello.ReportsStartTime.
 	Start StartTime
 
 	output Output

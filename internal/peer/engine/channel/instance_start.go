@@ -45,7 +45,7 @@ type instanceStart struct {
 // dateInstanceStart follows a pong. Its transit makes the instance appear older, whereas the
 // wait of a ping in a paused node, which has no bound, changes nothing.
 func (c *Channel) dateInstanceStart(now time.Duration, message *wire.ServerMessage) {
-	if s := &c.start; c.Hello.DatesStart && message.SocketClockMs > 0 && !s.isDated {
+	if s := &c.start; c.Hello.ReportsStartTime && message.SocketClockMs > 0 && !s.isDated {
 		s.isDated, s.unsentMs = true, new(message.SocketClockMs-c.Start.estimateAgeMs(now, message.PongTimeMs, message.SocketClockMs))
 	}
 }

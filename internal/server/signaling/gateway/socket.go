@@ -216,7 +216,7 @@ func (s *Socket) acceptHello(message *wire.ClientMessage, now time.Time) bool {
 		Id: s.id, SessionId: claims.SessionID, Role: role, Instance: hello.Instance,
 		Sequence: hello.SocketSequence, SessionKnown: hello.SessionKnown, TokenIssuedAt: claims.IssuedAt.Unix(),
 		Subject: wire.TruncateText(claims.Subject, token.MaxSubjectBytes), StoredVersion: hello.StoredVersion,
-		Site: wire.TruncateText(claims.Site, token.MaxSubjectBytes), DatesStart: hello.DatesStart,
+		Site: wire.TruncateText(claims.Site, token.MaxSubjectBytes), ReportsStartTime: hello.ReportsStartTime,
 		StoredCreatedAtMs: hello.StoredCreatedAtMs, IsTokenExternal: !claims.IsFromCluster,
 	}
 	if !hello.SessionKnown {
@@ -302,7 +302,7 @@ func (s *Socket) handleTimer(now time.Time) {
 // still needs a socket for the choices on its user's other device.
 func (s *Socket) shedUnattached() {
 	refusal := s.newOverloadError(overloadRetryAfter, fmt.Sprintf("the registry has not answered this node for %v", attachTimeout))
-	if !s.identity.DatesStart || s.report.GetEpoch() == 0 || s.isTunnel() || s.isBridge {
+	if !s.identity.ReportsStartTime || s.report.GetEpoch() == 0 || s.isTunnel() || s.isBridge {
 		s.closeWithError(refusal)
 		return
 	}

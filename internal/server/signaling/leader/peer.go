@@ -206,7 +206,7 @@ func (s *session) handleForward(socket socketAddress, forward *nodewire.Forward,
 	previousSocket := sender.socket
 	s.recordForward(sender, socket, forward, receivedAt)
 	s.recordLocation(socket, forward)
-	if forward.Socket.DatesStart && s.needsStartTime(role) {
+	if forward.Socket.ReportsStartTime && s.needsStartTime(role) {
 		s.storeStartTime(socket, forward, receivedAt)
 	}
 	s.recordOpenedStore(forward, receivedAt)

@@ -17,7 +17,8 @@ func (s *shard) buildRegistration(forward *nodewire.Forward, receivedAt time.Tim
 	register := &registry.RegisterInstance{
 		Role: identity.Role, Instance: identity.Instance, SessionKnown: identity.SessionKnown,
 		WasRegistered: forward.KnownVersion > 0, Subject: identity.Subject, Site: identity.Site,
-		DatesStart: identity.DatesStart, TokenIssuedAt: identity.TokenIssuedAt, TokenMarginS: s.getTokenMargin(identity),
+		ReportsStartTime: identity.ReportsStartTime, TokenIssuedAt: identity.TokenIssuedAt,
+		TokenMarginS: s.getTokenMargin(identity),
 	}
 	if forward.InstanceAgeMs != nil {
 		register.AgeMs = new(*forward.InstanceAgeMs + s.config.Clock.Now().Sub(receivedAt).Milliseconds())

@@ -18,7 +18,7 @@ func (f *fixture) connectDevice(sessionID string) *fakePeer {
 	issued, err := f.keys.Issue(sessionID, token.RoleField, f.GetWallTime(), time.Hour)
 	require.NoError(f.t, err)
 	return f.openSocket(sessionID, &wire.Hello{
-		ProtocolVersion: wire.ProtocolVersion, Token: issued, DatesStart: true,
+		ProtocolVersion: wire.ProtocolVersion, Token: issued, ReportsStartTime: true,
 		Instance: registrytest.NewInstance(uint64(len(f.peers) + 1)),
 	})
 }

@@ -606,7 +606,7 @@ type Socket struct {
 	// The token's "site" claim.
 	Site string `protobuf:"bytes,15,opt,name=site,proto3" json:"site,omitempty"`
 	// As in the hello.
-	DatesStart bool `protobuf:"varint,11,opt,name=dates_start,json=datesStart,proto3" json:"datesStart,omitempty"`
+	ReportsStartTime bool `protobuf:"varint,11,opt,name=reports_start_time,json=reportsStartTime,proto3" json:"reportsStartTime,omitempty"`
 	// True if the application has signed the token, so that token_issued_at is from another clock than the cluster's.
 	IsTokenExternal bool `protobuf:"varint,70,opt,name=is_token_external,json=isTokenExternal,proto3" json:"isTokenExternal,omitempty"`
 }
@@ -708,9 +708,9 @@ func (x *Socket) GetSite() string {
 	return ""
 }
 
-func (x *Socket) GetDatesStart() bool {
+func (x *Socket) GetReportsStartTime() bool {
 	if x != nil {
-		return x.DatesStart
+		return x.ReportsStartTime
 	}
 	return false
 }
@@ -2672,7 +2672,7 @@ func (m *Socket) CloneVT() *Socket {
 	r.StoredVersion = m.StoredVersion
 	r.StoredCreatedAtMs = m.StoredCreatedAtMs
 	r.Site = m.Site
-	r.DatesStart = m.DatesStart
+	r.ReportsStartTime = m.ReportsStartTime
 	r.IsTokenExternal = m.IsTokenExternal
 	r.Instance = protobuf_go_lite.CloneVTValue(m.Instance)
 	if len(m.unknownFields) > 0 {
@@ -3560,7 +3560,7 @@ func (this *Socket) EqualVT(that *Socket) bool {
 	if this.StoredVersion != that.StoredVersion {
 		return false
 	}
-	if this.DatesStart != that.DatesStart {
+	if this.ReportsStartTime != that.ReportsStartTime {
 		return false
 	}
 	if this.Site != that.Site {
@@ -5153,8 +5153,8 @@ func (m *Socket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.DatesStart {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DatesStart)
+	if m.ReportsStartTime {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReportsStartTime)
 		i--
 		dAtA[i] = 0x58
 	}
@@ -7470,7 +7470,7 @@ func (m *Socket) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Shedding)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Subject)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StoredVersion)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.DatesStart)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReportsStartTime)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Site)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UncheckedSocketLimit)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.StoredCreatedAtMs)
@@ -9086,14 +9086,14 @@ func (m *Socket) UnmarshalVT(dAtA []byte) error {
 			}
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DatesStart", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsStartTime", wireType)
 			}
 			var v bool
 			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.DatesStart = bool(v)
+			m.ReportsStartTime = bool(v)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
