@@ -26,6 +26,8 @@ const (
 	proposalTimeout = time.Second
 	// drainInterval spaces the moves off draining SFUs, whose legs all need an admission.
 	drainInterval = 250 * time.Millisecond
+	// technicianTimeout is how long the first placement among several regions waits for a technician who joins after an expert.
+	technicianTimeout = time.Second
 	// sharingTimeout is how long a call's idle standby stays on the SFU that has become its primary one.
 	sharingTimeout = 30 * time.Second
 	// deadRetention is how long operators still see an SFU that has stopped reporting.
@@ -72,8 +74,8 @@ func (s slot) buildAssignment(call *registry.Call) *control.Assignment {
 type callState struct {
 	// location may be nil.
 	location *wire.Location
-	// seenAt is the newest tick with the call, and separateAt the newest at which its two assignments named different SFUs.
-	seenAt, separateAt time.Duration
+	// firstSeenAt and seenAt are the first and the newest tick with the call, and separateAt the newest at which its two assignments named different SFUs.
+	firstSeenAt, seenAt, separateAt time.Duration
 }
 
 // proposal is an assignment that may not have been committed yet.
@@ -85,7 +87,7 @@ type proposal struct {
 
 // placer decides which SFU serves each call. It has no I/O.
 type placer struct {
-	// region is that of this node, which a call without a region prefers.
+	// region is that of this node, which a call without a region or a location prefers.
 	region string
 	now    time.Duration
 	sfus   map[string]*sfu
@@ -139,7 +141,7 @@ func (p *placer) setLocation(callID string, location *wire.Location) {
 
 func (p *placer) loadCall(id string) *callState {
 	if p.calls[id] == nil {
-		p.calls[id] = &callState{seenAt: p.now, separateAt: p.now}
+		p.calls[id] = &callState{firstSeenAt: p.now, seenAt: p.now, separateAt: p.now}
 	}
 	return p.calls[id]
 }
@@ -187,6 +189,7 @@ func (p *placer) placeSlot(call *registry.Call, key slot) *registry.SFUAssignmen
 	case server != nil && !isDraining && !isShared, key.isStandby && isActive,
 		current != nil && p.sfus[current.SfuId] == nil && p.now < startupDelay,
 		p.proposals[key].GetSequence() > current.GetSequence(),
+		call.Sfu == nil && p.awaitsTechnician(call),
 		key.isStandby && (primary == nil || server == nil && !call.NeedsStandbySFU()):
 		return nil
 	}
@@ -210,6 +213,15 @@ func (p *placer) placeSlot(call *registry.Call, key slot) *registry.SFUAssignmen
 	return assignment
 }
 
+// awaitsTechnician reports whether the call's region may soon be known. The experts have no picture meanwhile anyway.
+func (p *placer) awaitsTechnician(call *registry.Call) bool {
+	isExpected := func(participant *registry.CallParticipant) bool {
+		return participant.Role.SendsVideo() && participant.JoinedAtMs == 0 && !participant.HasLeft()
+	}
+	state := p.calls[call.Id]
+	return call.Region == "" && state.location != nil && p.now-state.firstSeenAt < technicianTimeout && slices.ContainsFunc(call.Participants, isExpected)
+}
+
 func countTrue(conditions ...bool) int {
 	return len(slices.DeleteFunc(conditions, func(holds bool) bool { return !holds }))
 }
@@ -220,10 +232,14 @@ func countRemainingParticipants(call *registry.Call) int {
 
 // measureDistance is 0 in the call's region. Otherwise it rises with the round trip from the call's location, and is largest if that is unknown.
 func (p *placer) measureDistance(call *registry.Call, candidate *control.Report) int {
-	if candidate.Region == cmp.Or(call.Region, p.region) {
+	region, roundTrips := call.Region, p.calls[call.Id].location.GetRoundTrips()
+	if len(roundTrips) == 0 {
+		region = cmp.Or(region, p.region)
+	}
+	if candidate.Region == region {
 		return 0
 	}
-	for _, entry := range p.calls[call.Id].location.GetRoundTrips() {
+	for _, entry := range roundTrips {
 		if entry.Region == candidate.Region {
 			return 1 + int(entry.RoundTripMs)
 		}

@@ -121,6 +121,24 @@ func TestCallWithoutAnSFUInItsRegionTakesTheNearest(t *testing.T) {
 	require.Equal(t, map[string]int{"ap1": 1}, c.runFor(time.Second))
 }
 
+func TestCallWithoutARegionStartsNearItsTechnician(t *testing.T) {
+	for name, test := range map[string]struct {
+		technicianDelay time.Duration
+		expected        string
+	}{"with the expert": {technicianTimeout / 2, "eu1"}, "much later": {2 * technicianTimeout, "ap1"}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(1, "ap1", "eu1", "us1")
+			technician := &registry.CallParticipant{Role: wire.Role_FIELD}
+			c.calls[0].Region, c.calls[0].Participants[0] = "", technician
+			c.setLocation("0", &wire.Location{RoundTrips: []*wire.RegionRoundTrip{{Region: "ap"}, {Region: "us", RoundTripMs: 1}}})
+			c.runFor(test.technicianDelay)
+			technician.JoinedAtMs = 1
+			c.setLocation("0", &wire.Location{RoundTrips: []*wire.RegionRoundTrip{{Region: "eu"}, {Region: "us", RoundTripMs: 1}}})
+			require.Equal(t, map[string]int{test.expected: 1}, c.runFor(TickInterval))
+		})
+	}
+}
+
 func newStandbyCluster(ids ...string) (*cluster, *registry.Call) {
 	c := newCluster(1, ids...)
 	c.calls[0].Participants[0] = &registry.CallParticipant{JoinedAtMs: 1, SwitchesLegs: true}

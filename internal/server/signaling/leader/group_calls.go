@@ -105,10 +105,27 @@ func (l *Leader) LocateCall(callID string) (location *wire.Location) {
 	}
 	for _, participant := range led.registry.GetCall(callID).GetParticipants() {
 		if leg := led.sessions[participant.SessionId]; leg != nil && (location == nil || participant.Role.SendsVideo()) {
-			location = cmp.Or(leg.getLocation(participant.Role), location)
+			location = cmp.Or(leg.getLocation(participant.Role), leg.estimateLocation(participant.Role), location)
 		}
 	}
 	return location
+}
+
+// estimateLocation ranks the regions by their distance from the gateway of role, or returns nil. A call is placed before
+// its peers have measured anything, and a peer keeps the gateway that answers first. Each round trip is only a rank.
+func (s *session) estimateLocation(role wire.Role) *wire.Location {
+	if s.placement.location == nil {
+		return nil
+	}
+	known := s.placement.location.peers[role-wire.Role_FIELD]
+	if known.GetGatewayRegion() == "" {
+		return nil
+	}
+	estimate := new(wire.Location)
+	for rank, region := range append([]string{known.GatewayRegion}, known.GatewayNeighbors...) {
+		estimate.RoundTrips = append(estimate.RoundTrips, &wire.RegionRoundTrip{Region: region, RoundTripMs: uint32(rank)})
+	}
+	return estimate
 }
 
 // selectLegUpdate returns the command that brings the secondary legs of the session's call up to date, or nil.

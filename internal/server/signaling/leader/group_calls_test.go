@@ -16,6 +16,17 @@ import (
 // fakeLeg is the two ends of a technician's leg.
 type fakeLeg struct{ device, sfu *fakePeer }
 
+// createCall returns the IDs of a call with a technician, and of their primary leg.
+func (f *fixture) createCall() (callID, primaryID string) {
+	callID, primaryID = f.newSessionID(), f.newSessionID()
+	f.leaders[1].AssignSFU(&registry.CallChange{CallId: callID, Create: &registry.Call{
+		Topology: registry.Topology_TOPOLOGY_SFU, ShardCount: shardCount,
+		Participants: []*registry.CallParticipant{{Id: "ana", Name: "Ana", Role: wire.Role_FIELD, SessionId: primaryID}},
+	}})
+	f.runTasks()
+	return callID, primaryID
+}
+
 // connectLeg opens the leg sessionID of the participant whose primary leg is primaryID, and asks to join.
 func (f *fixture) connectLeg(primaryID, sessionID string) fakeLeg {
 	connectEnd := func(claims token.Claims, hello *wire.Hello) *fakePeer {
@@ -62,16 +73,13 @@ func TestLegIsAdmittedAsAStandbyWhileNoPictureWaitsForIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, Policy{Admission: admission.Config{RatePerSecond: 1}})
-			led, callID, primaryID := f.leaders[1].replicas[sessionShard].led, f.newSessionID(), f.newSessionID()
+			led := f.leaders[1].replicas[sessionShard].led
+			callID, primaryID := f.createCall()
 			changeCall := func(change *registry.CallChange) {
 				change.CallId = callID
 				f.leaders[1].AssignSFU(change)
 				f.runTasks()
 			}
-			changeCall(&registry.CallChange{Create: &registry.Call{
-				Topology: registry.Topology_TOPOLOGY_SFU, ShardCount: shardCount,
-				Participants: []*registry.CallParticipant{{Id: "ana", Name: "Ana", Role: wire.Role_FIELD, SessionId: primaryID}},
-			}})
 			primary := f.connectLeg(primaryID, primaryID)
 			require.Equal(t, admission.ClassJoin, led.sessions[primaryID].admissionEntry.class)
 			primary.completeJoin(f)
@@ -91,4 +99,20 @@ func TestLegIsAdmittedAsAStandbyWhileNoPictureWaitsForIt(t *testing.T) {
 			require.Equal(t, test.expected, led.sessions[stalled.sfu.sessionID].admissionEntry.class)
 		})
 	}
+}
+
+func TestCallIsNearItsTechniciansGatewayUntilTheyHaveMeasured(t *testing.T) {
+	f, _ := newRegionalFixture(t)
+	callID, primaryID := f.createCall()
+	require.Nil(t, f.leaders[1].LocateCall(callID))
+	leg := f.connectLeg(primaryID, primaryID)
+	var regions []string
+	for _, entry := range f.leaders[1].LocateCall(callID).GetRoundTrips() {
+		regions = append(regions, entry.Region)
+	}
+	require.Equal(t, []string{"b", "c", "a"}, regions)
+
+	measured := newLocation(15, 185, 225)
+	leg.device.sendMessage(&wire.ClientMessage{Location: measured})
+	require.True(t, measured.EqualVT(f.leaders[1].LocateCall(callID)))
 }
