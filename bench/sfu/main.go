@@ -16,6 +16,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -55,11 +56,14 @@ func runBenchmark(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// The nodes inherit this value.
+	runtime.GOMAXPROCS(len(sfuCPUs))
 	cluster, err := localcluster.Start(ctx, localcluster.Config{SignalingCount: 1, RelayCount: 1, SFUCount: 1, DataDirectory: directory})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	runtime.GOMAXPROCS(len(otherCPUs))
 	if err := pinProcesses(ctx, cluster, sfuCPUs, otherCPUs); err != nil {
 		return err
 	}
@@ -118,7 +122,6 @@ func divideCPUs() (sfuCPUs, otherCPUs []string, err error) {
 	return cpus[:*sfuCPUCount], cpus[*sfuCPUCount:], nil
 }
 
-// pinProcesses relies on the Go runtime, whose GOMAXPROCS follows the affinity mask.
 func pinProcesses(ctx context.Context, cluster *localcluster.Cluster, sfuCPUs, otherCPUs []string) error {
 	cpusByProcess := map[int][]string{os.Getpid(): otherCPUs}
 	for _, node := range cluster.ListAllNodes() {
