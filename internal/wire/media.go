@@ -75,6 +75,8 @@ type Frame struct {
 	Payload []byte
 	// ElidedSize has the same meaning as in Datagram.
 	ElidedSize int
+	// IsPayloadImmutable lets a sender refer to Payload instead of copying it. It is not transmitted.
+	IsPayloadImmutable bool
 }
 
 // Bounds on the delay that repair and an outage may add to speech. The listener chooses one.

@@ -43,6 +43,8 @@ type Config struct {
 	MaxAudioDelay time.Duration
 	// GetPossibleSleep returns clock.GetPossibleSleep of the driver's clock. It is nil if that clock never stops.
 	GetPossibleSleep func() time.Duration
+	// AllocateDatagram, if not nil, is that of dataplane.Config.
+	AllocateDatagram func(size int) []byte
 	// ClockOriginMs is the Unix time at which the driver's clock read 0. It dates freezes until a node has answered.
 	ClockOriginMs int64
 	// FetchNodeURLs, if set, is called repeatedly while no node answers. It follows

@@ -173,7 +173,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		Role: config.Role, StoreID: config.Instance.StoreId, BuildControl: engine.buildControl,
 		MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
 		MaxAudioDelay: config.MaxAudioDelay, GetPossibleSleep: config.GetPossibleSleep,
-		AllowThumbnail:  config.Video.allowsThumbnail,
+		AllowThumbnail: config.Video.allowsThumbnail, AllocateDatagram: config.AllocateDatagram,
 		PreferSharpness: config.Video.PreferSharpness, DisableStandbyRepair: config.Tuning.Policy != nil,
 	})
 	if config.Tuning.Policy == nil {

@@ -56,7 +56,7 @@ type Config struct {
 	Access *network.Access
 	Clock  clock.Clock
 	// Loop, if not nil, runs the decoders and the audio callbacks, which then must not block.
-	// The engine advances once for all media events of a round.
+	// The engine advances once for all media events of a round, and Transport must not retain the datagrams that it sends.
 	Loop   EventLoop
 	Tuning engine.Tuning
 	// IsSFU makes the session one leg of a group call. See [Session.ReadLeg].

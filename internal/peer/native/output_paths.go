@@ -22,6 +22,8 @@ type callBatch struct {
 	calls []pathCall
 	// datagrams is the storage of the calls' datagrams.
 	datagrams []wire.Datagram
+	// arena holds their bytes in a session with a Config.Loop.
+	arena datagramArena
 }
 
 // pathCall sends its datagrams, or else runs call, or else opens the path.
@@ -73,10 +75,19 @@ func (o *pathOutput) flushAndUnlock() {
 		}
 		clear(batch.calls)
 		clear(batch.datagrams)
+		batch.arena.release()
 		mutex.Lock()
-		o.spare = callBatch{batch.calls[:0], batch.datagrams[:0]}
+		o.spare = callBatch{batch.calls[:0], batch.datagrams[:0], batch.arena}
 	}
 	o.flushing = false
+}
+
+// getDatagramAllocator returns the engine.Config.AllocateDatagram of the session.
+func (o *pathOutput) getDatagramAllocator() func(size int) []byte {
+	if o.session.config.Loop == nil {
+		return nil
+	}
+	return o.queued.arena.allocate
 }
 
 func (o *pathOutput) OpenPath(config *wire.PathConfig) {

@@ -121,6 +121,7 @@ func (s *Session) start(startedAt time.Duration, peerToken, sessionID string) er
 		Video: s.config.Video, Tuning: s.config.Tuning, MaxAudioDelay: s.config.MaxAudioDelay,
 		ClockOriginMs: time.Now().Add(-s.getTime()).UnixMilli(), FetchNodeURLs: s.fetchNodeURLs, TracksChanged: s.application.handleTracksChanged,
 		GetPossibleSleep: func() time.Duration { return clock.GetPossibleSleep(s.config.Clock) },
+		AllocateDatagram: s.paths.getDatagramAllocator(),
 	}), output{&s.sockets, &s.paths, &s.storage, &s.application})
 	if err != nil {
 		_ = stored.Close()

@@ -23,6 +23,8 @@ type Config struct {
 	DisableStandbyRepair bool
 	// GetPossibleSleep returns the total time for which the clock may have stopped. It may be nil.
 	GetPossibleSleep func() time.Duration
+	// AllocateDatagram, if not nil, returns an empty slice with the capacity size for one datagram of a Poll. The Plane never reads it afterwards.
+	AllocateDatagram func(size int) []byte
 	// BuildControl returns an encoded wire.Control of at most wire.MaxControlSize bytes. The Plane copies it.
 	BuildControl func(now time.Duration) []byte
 }

@@ -75,7 +75,9 @@ func (c *packetContent) getMaxSize() int {
 
 // writePacket adds one datagram to the output.
 func (p *Plane) writePacket(via *route.Route, mode packet.Mode, content packetContent) {
-	if size := content.getMaxSize() - content.elidedSize; cap(p.writer.free) < size {
+	if size := content.getMaxSize() - content.elidedSize; p.config.AllocateDatagram != nil {
+		p.writer.free = p.config.AllocateDatagram(size)
+	} else if cap(p.writer.free) < size {
 		p.writer.free = make([]byte, 0, sharedDatagramCount*size)
 	}
 	header := via.BuildHeader(p.now, mode)
@@ -83,6 +85,8 @@ func (p *Plane) writePacket(via *route.Route, mode packet.Mode, content packetCo
 	bytes := header.AppendTo(wire.AppendDatagramHeader(p.writer.free, p.epoch, content.control))
 	bytes = append(append(bytes, content.feedback...), content.record...)
 	size := max(len(bytes), content.paddedSize)
+	// Reused memory holds the datagrams of other sessions.
+	clear(bytes[len(bytes):size])
 	p.writer.free = bytes[size:size]
 	p.writer.addDatagram(via.Key, wire.Datagram{Bytes: bytes[:size:size], ElidedSize: content.elidedSize})
 	sentBytes := via.GetSentBytes()

@@ -116,9 +116,10 @@ func (t *Send) HasVideoRoom(now time.Duration) bool {
 }
 
 // SendFrame sends frame, which AcceptFrame has dated, to the viewer. It returns false if the viewer needs a later keyframe.
+// All viewers share the payload, so it must never be modified.
 func (t *Send) SendFrame(now time.Duration, frame wire.Frame) bool {
 	// Every release can decode one stream whose size changes at a keyframe.
-	t.leg.sendsThumbnail = frame.Encoding == wire.EncodingThumbnail
+	t.leg.sendsThumbnail, frame.IsPayloadImmutable = frame.Encoding == wire.EncodingThumbnail, true
 	return t.canSendPicture(frame.CapturedAt) && t.sendFrame(now, frame)
 }
 

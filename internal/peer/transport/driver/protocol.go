@@ -17,7 +17,7 @@ type Protocol interface {
 	RouteAuthenticated(route transport.RouteID)
 	// PacketReceived owns packet. It follows SetRemoteDescription.
 	PacketReceived(route transport.RouteID, packet []byte)
-	// SendDatagrams is called after Core.KeysEstablished only.
+	// SendDatagrams is called after Core.KeysEstablished only. It does not retain the bytes of datagrams.
 	SendDatagrams(route transport.RouteID, datagrams []wire.Datagram)
 	// CheckRoute reports that route has stopped answering. It is called after Core.KeysEstablished only.
 	CheckRoute(route transport.RouteID)

@@ -53,7 +53,7 @@ func (c *dataChannel) getOutgoingRoute() transport.RouteID {
 
 func (c *dataChannel) enqueueDatagram(route transport.RouteID, datagram []byte) {
 	select {
-	case c.queue <- queuedDatagram{route, datagram}:
+	case c.queue <- queuedDatagram{route, bytes.Clone(datagram)}:
 	default:
 	}
 }

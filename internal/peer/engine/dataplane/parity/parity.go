@@ -33,7 +33,7 @@ func (w Window) getCoefficient(index uint64) byte {
 	return byte(hash>>32%255) + 1
 }
 
-// Encode returns the parity symbol of the window. getSymbol returns a source symbol of at most 65,535 bytes.
+// Encode returns the parity symbol of the window. getSymbol returns a source symbol of at most 65,535 bytes, which is not retained.
 func (w Window) Encode(getSymbol func(index uint64) []byte) []byte {
 	var sum []byte
 	for index := w.Start; index < w.End; index++ {

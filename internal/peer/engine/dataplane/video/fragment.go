@@ -51,8 +51,8 @@ func parseSymbol(symbol []byte) (header symbolHeader, data []byte, err error) {
 	return symbolHeader{position, flagged >> 1, flagged&1 != 0}, reader.Rest, nil
 }
 
-// appendFrame appends the encoded frame, without its epoch and keyframe flag, to buffer.
-func appendFrame(buffer []byte, frame wire.Frame) []byte {
+// appendFrameHeader appends what precedes the payload in an encoded frame to buffer. It omits the epoch and the keyframe flag.
+func appendFrameHeader(buffer []byte, frame wire.Frame) []byte {
 	flaggedCodec := uint64(frame.Codec) << 1
 	if frame.Repeated {
 		flaggedCodec |= 1
@@ -65,7 +65,7 @@ func appendFrame(buffer []byte, frame wire.Frame) []byte {
 	if frame.LegSequence != 0 {
 		buffer = packet.AppendNumbers(buffer, uint64(frame.LegSequence))
 	}
-	return append(buffer, frame.Payload...)
+	return buffer
 }
 
 func parseFrame(encoded []byte) (frame wire.Frame, err error) {

@@ -28,14 +28,19 @@ const (
 )
 
 type fragment struct {
-	symbol           []byte
-	createdAt        time.Duration
-	elidedSize       int32
-	state            fragmentState
-	keyframe, isLast bool
+	// The fragment's symbol is prefix, followed by sharedData, which is part of an immutable payload.
+	prefix, sharedData []byte
+	createdAt          time.Duration
+	elidedSize         int32
+	state              fragmentState
+	keyframe, isLast   bool
 }
 
-func (f *fragment) getSize() int { return len(f.symbol) + int(f.elidedSize) }
+func (f *fragment) getSize() int { return len(f.prefix) + len(f.sharedData) + int(f.elidedSize) }
+
+func (f *fragment) appendSymbol(buffer []byte) []byte {
+	return append(append(buffer, f.prefix...), f.sharedData...)
+}
 
 // Sender holds the fragments that the receiver may still need. The zero value is usable.
 type Sender struct {
@@ -49,7 +54,8 @@ type Sender struct {
 	// isAtResentEnd is true if that fragment was resent, and is the last of its frame.
 	isAtResentEnd bool
 	paritySeed    uint64
-	encoded       []byte
+	// scratch holds the header of a frame, or one symbol.
+	scratch []byte
 	// departedAt and undeliveredSince are the results of GetProgress.
 	departedAt, undeliveredSince time.Duration
 }
@@ -57,17 +63,27 @@ type Sender struct {
 // AddFrame queues frame in fragments of equal size, whose records have at most maxRecordSize bytes.
 func (s *Sender) AddFrame(now time.Duration, frame wire.Frame, maxRecordSize int) {
 	s.undeliveredSince = cmp.Or(s.undeliveredSince, now)
-	s.encoded = appendFrame(s.encoded[:0], frame)
-	data, elidedSize := s.encoded, frame.ElidedSize
-	count := (len(data)+elidedSize-1)/(maxRecordSize-maxRecordOverhead) + 1
-	buffer := make([]byte, 0, len(data)+4*count)
+	s.scratch = appendFrameHeader(s.scratch[:0], frame)
+	header, payload, elidedSize := s.scratch, frame.Payload, frame.ElidedSize
+	count := (len(header)+len(payload)+elidedSize-1)/(maxRecordSize-maxRecordOverhead) + 1
+	bufferSize := len(header) + 4*count
+	if !frame.IsPayloadImmutable {
+		bufferSize += len(payload)
+	}
+	buffer := make([]byte, 0, bufferSize)
 	for position := range count {
-		dataPart, elidedPart := len(data)/(count-position), elidedSize/(count-position)
+		dataPart, elidedPart := (len(header)+len(payload))/(count-position), elidedSize/(count-position)
+		headerPart := min(dataPart, len(header))
 		buffer = symbolHeader{uint64(position), uint64(count), frame.Keyframe}.appendTo(buffer[len(buffer):])
-		buffer = append(buffer, data[:dataPart]...)
-		s.fragments.PushEntry(fragment{buffer, now, int32(elidedPart), fragmentQueued, frame.Keyframe, position == count-1})
-		s.queuedSize += len(buffer) + elidedPart
-		data, elidedSize = data[dataPart:], elidedSize-elidedPart
+		buffer = append(buffer, header[:headerPart]...)
+		sharedData := payload[:dataPart-headerPart]
+		header, payload, elidedSize = header[headerPart:], payload[len(sharedData):], elidedSize-elidedPart
+		if !frame.IsPayloadImmutable {
+			buffer, sharedData = append(buffer, sharedData...), nil
+		}
+		added := fragment{buffer, sharedData, now, int32(elidedPart), fragmentQueued, frame.Keyframe, position == count-1}
+		s.fragments.PushEntry(added)
+		s.queuedSize += added.getSize()
 	}
 }
 
@@ -107,7 +123,7 @@ func (s *Sender) AppendFragment(buffer []byte, protection Protection) (extended 
 	if s.sentEnd = max(s.sentEnd, index+1); next.isLast {
 		s.departedAt = max(s.departedAt, next.createdAt)
 	}
-	return append(packet.AppendNumbers(buffer, index), next.symbol...), int(next.elidedSize), index
+	return next.appendSymbol(packet.AppendNumbers(buffer, index)), int(next.elidedSize), index
 }
 
 // AppendParity appends a parity record for the newest undelivered fragments to buffer.
@@ -119,7 +135,8 @@ func (s *Sender) AppendParity(buffer []byte) (extended []byte, elidedSize int) {
 	sum := window.Encode(func(index uint64) []byte {
 		source := s.fragments.FindEntry(index)
 		nominalSize = max(nominalSize, source.getSize()+parity.LengthSize)
-		return source.symbol
+		s.scratch = source.appendSymbol(s.scratch[:0])
+		return s.scratch
 	})
 	return append(packet.AppendNumbers(buffer, window.Start, count, window.Seed), sum...), nominalSize - len(sum)
 }
