@@ -94,7 +94,7 @@ func (p path) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) 
 	}
 	p.core.RunLocked(func() {
 		if p.core.state == stateConnected && p.core.findRoute(route) >= 0 {
-			p.core.agent.RunBatch(route, func() { p.core.protocol.SendDatagrams(route, datagrams) })
+			p.core.agent.RunBatch(route, func(isCombined bool) { p.core.protocol.SendDatagrams(route, datagrams, isCombined) })
 		}
 	})
 	if standby := p.core.standby.core.Load(); standby != nil {

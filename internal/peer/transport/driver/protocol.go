@@ -18,7 +18,8 @@ type Protocol interface {
 	// PacketReceived owns packet. It follows SetRemoteDescription.
 	PacketReceived(route transport.RouteID, packet []byte)
 	// SendDatagrams is called after Core.KeysEstablished only. It does not retain the bytes of datagrams.
-	SendDatagrams(route transport.RouteID, datagrams []wire.Datagram)
+	// If isCombined, consecutive packets of equal size leave in one system call.
+	SendDatagrams(route transport.RouteID, datagrams []wire.Datagram, isCombined bool)
 	// CheckRoute reports that route has stopped answering. It is called after Core.KeysEstablished only.
 	CheckRoute(route transport.RouteID)
 	// Close must not block.

@@ -62,8 +62,8 @@ type socket struct {
 	writeErr error
 }
 
-// RunBatch calls send, and lets the socket of a direct route combine what that sends.
-func (a *Agent) RunBatch(route transport.RouteID, send func()) {
+// RunBatch calls send, and lets the socket of a direct route combine what that sends. isCombined tells whether it does.
+func (a *Agent) RunBatch(route transport.RouteID, send func(isCombined bool)) {
 	var batched *socket
 	if a.hasBatchers {
 		if p := a.findRoute(route); p != nil && p.local.socket != nil && p.local.socket.batcher != nil {
@@ -71,7 +71,7 @@ func (a *Agent) RunBatch(route transport.RouteID, send func()) {
 			batched.batcher.StartBatch()
 		}
 	}
-	if send(); batched != nil {
+	if send(batched != nil); batched != nil {
 		batched.writeErr = batched.batcher.FinishBatch()
 	}
 }

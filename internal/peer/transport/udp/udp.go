@@ -60,7 +60,7 @@ func (*protocol) CheckRoute(transport.RouteID) {}
 
 func (*protocol) Close() {}
 
-func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) {
+func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram, _ bool) {
 	for _, datagram := range datagrams {
 		if len(p.pending)+bundle.RecordHeaderSize+len(datagram.Bytes) > maxBundleSize {
 			p.flushBundle(route)

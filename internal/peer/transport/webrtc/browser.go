@@ -182,7 +182,7 @@ func (b *browserSession) installSRTPSession(conn *dtls.Conn) error {
 func (b *browserSession) handlePayload(route transport.RouteID, payload []byte, isOnChannel bool) {
 	switch {
 	case bytes.Equal(payload, laneProbe):
-		b.protocol.sendOnSRTP(route, laneProbeAnswer)
+		b.protocol.sendOnSRTP(route, laneProbeAnswer, 0)
 	case bytes.Equal(payload, laneProbeAnswer):
 		b.protocol.srtp.checkpoints.handleAnswer()
 	case !bytes.HasPrefix(payload, linkMessagePrefix):

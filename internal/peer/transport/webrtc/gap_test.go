@@ -49,7 +49,7 @@ func (p *gapPath) SendDatagrams(route transport.RouteID, datagrams []wire.Datagr
 	if p.batchCount++; p.batchCount == 10 {
 		p.protocol.core.RunLocked(func() {
 			for range gapPacketCount {
-				p.protocol.sendOnSRTP(closedRoute, []byte("lost"))
+				p.protocol.sendOnSRTP(closedRoute, []byte("lost"), 0)
 			}
 		})
 	}

@@ -107,15 +107,19 @@ func (p *protocol) PacketReceived(route transport.RouteID, packet []byte) {
 	}
 }
 
-func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram) {
-	for _, datagram := range datagrams {
+func (p *protocol) SendDatagrams(route transport.RouteID, datagrams []wire.Datagram, isCombined bool) {
+	var runEnd, runSize int
+	for index, datagram := range datagrams {
+		if isCombined && index == runEnd {
+			runEnd, runSize = findSimilarSizes(datagrams, index)
+		}
 		if datagram.ElidedSize > 0 {
 			p.core.Fail(ErrElidedBytes)
 			return
 		}
 		if p.browser != nil && p.browser.usesChannel {
 			p.browser.channel.enqueueDatagram(route, datagram.Bytes)
-		} else if !p.sendOnSRTP(route, datagram.Bytes) {
+		} else if !p.sendOnSRTP(route, datagram.Bytes, max(runSize-len(datagram.Bytes), 0)) {
 			return
 		}
 	}
@@ -129,8 +133,8 @@ func (p *protocol) CheckRoute(route transport.RouteID) {
 }
 
 // sendOnSRTP returns false if the path has failed.
-func (p *protocol) sendOnSRTP(route transport.RouteID, payload []byte) bool {
-	packet, err := p.srtp.encryptDatagram(route, payload)
+func (p *protocol) sendOnSRTP(route transport.RouteID, payload []byte, paddingSize int) bool {
+	packet, err := p.srtp.encryptDatagram(route, payload, paddingSize)
 	if err == nil {
 		p.core.WritePacket(route, packet)
 		packet, err = p.srtp.encryptDueCheckpoint()

@@ -77,7 +77,7 @@ func newSRTPSession(config srtpConfig) (*srtpSession, error) {
 }
 
 // encryptDatagram returns a packet that is valid until the next call.
-func (c *srtpSession) encryptDatagram(route transport.RouteID, datagram []byte) (packet []byte, err error) {
+func (c *srtpSession) encryptDatagram(route transport.RouteID, datagram []byte, paddingSize int) (packet []byte, err error) {
 	const version2 = 2 << 6
 	stream := uint32(route) % uint32(len(c.packetCounts))
 	c.packetCounts[stream]++
@@ -85,7 +85,7 @@ func (c *srtpSession) encryptDatagram(route transport.RouteID, datagram []byte) 
 	c.plaintext = binary.BigEndian.AppendUint16(c.plaintext, uint16(c.packetCounts[stream]))
 	c.plaintext = binary.BigEndian.AppendUint32(c.plaintext, c.packetCounts[stream]*timestampStep)
 	c.plaintext = binary.BigEndian.AppendUint32(c.plaintext, firstSSRC+stream)
-	c.plaintext = append(c.plaintext, datagram...)
+	c.plaintext = appendPadding(append(c.plaintext, datagram...), paddingSize)
 	c.ciphertext, err = c.outgoing.EncryptRTP(c.ciphertext, c.plaintext, &c.header)
 	return c.ciphertext, err
 }
@@ -93,7 +93,7 @@ func (c *srtpSession) encryptDatagram(route transport.RouteID, datagram []byte) 
 // encryptDueCheckpoint follows each encryptDatagram. It returns nil unless the next packet is a checkpoint.
 func (c *srtpSession) encryptDueCheckpoint() (packet []byte, err error) {
 	if c.rollovers != nil && c.packetCounts[0]%checkpointInterval == 0 {
-		packet, err = c.encryptDatagram(0, laneProbe)
+		packet, err = c.encryptDatagram(0, laneProbe, 0)
 		c.checkpoints.addPacket(packet)
 	}
 	return packet, err

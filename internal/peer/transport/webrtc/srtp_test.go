@@ -32,7 +32,7 @@ func createSRTPSessions(t testing.TB, isNative bool) (field, expert *srtpSession
 }
 
 func encryptText(t testing.TB, sender *srtpSession, route transport.RouteID, text string) []byte {
-	packet, err := sender.encryptDatagram(route, []byte(text))
+	packet, err := sender.encryptDatagram(route, []byte(text), 0)
 	require.NoError(t, err)
 	return bytes.Clone(packet)
 }
@@ -97,7 +97,7 @@ func BenchmarkEncryptAndDecrypt(b *testing.B) {
 	b.SetBytes(int64(len(datagram)))
 	b.ReportAllocs()
 	for b.Loop() {
-		if packet, err := field.encryptDatagram(1, datagram); err != nil || len(expert.decryptPacket(packet)) == 0 {
+		if packet, err := field.encryptDatagram(1, datagram, 0); err != nil || len(expert.decryptPacket(packet)) == 0 {
 			b.Fatal("the datagram was lost:", err)
 		}
 	}
