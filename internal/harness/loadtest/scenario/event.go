@@ -121,10 +121,10 @@ type Event struct {
 	Action    Action
 	SizeBytes Distribution
 
-	// Role, Share and PickBusiest select the nodes of a node event; see [Plan.PickNodes].
-	Role        Role
-	Share       float64
-	PickBusiest bool
+	// Role, Share and Pick select the nodes of a node event; see [Plan.PickNodes].
+	Role  Role
+	Share float64
+	Pick  Pick
 	// TowardPeers is false if a [NodeLoss] event acts toward the other nodes.
 	TowardPeers bool
 	Loss        float64
@@ -254,7 +254,7 @@ func (p *parser) readNodeKeys(o *object, event *Event) {
 	}
 	event.Region = p.readRegionNumber(o.getOptional("region"))
 	event.Share = o.getRequired("share").readShare()
-	event.PickBusiest = readEnum(o.getOrDefault("pick", "random"), "random", "busiest") == "busiest"
+	event.Pick = readEnum(o.getOrDefault("pick", string(PickRandom)), PickRandom, PickBusiest, PickFirst)
 	if event.Kind == NodeCrash {
 		event.Disk = readEnum(o.getOrDefault("disk", string(DiskKept)), DiskKept, DiskEmpty, DiskOld)
 	}

@@ -41,13 +41,27 @@ func (p *Plan) ListPeerOccurrences(session int, side Side) []*Occurrence {
 	return p.peerOccurrences[peerKey{session, side}]
 }
 
+// Pick is the rule by which a node event selects its nodes.
+type Pick string
+
+// Values of Pick. PickFirst selects the same nodes in every repetition and every event.
+const (
+	PickRandom  Pick = "random"
+	PickBusiest Pick = "busiest"
+	PickFirst   Pick = "first"
+)
+
 // PickNodes returns the indexes of the nodes that an occurrence of a node event acts
 // on. sentBytes holds, for each node of the role, the bytes sent in the last 10 s.
 func (p *Plan) PickNodes(occurrence *Occurrence, sentBytes []int64) []int {
 	event := occurrence.Event
 	nodes := p.NewRandom("pick", event.Index, occurrence.Repetition).Perm(len(sentBytes))
-	if event.PickBusiest {
+	switch event.Pick {
+	case PickBusiest:
 		slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(sentBytes[b], sentBytes[a]) })
+	case PickFirst:
+		slices.Sort(nodes)
+	case PickRandom:
 	}
 	return nodes[:min(len(nodes), max(1, roundShare(event.Share, len(nodes))))]
 }

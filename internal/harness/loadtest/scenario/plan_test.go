@@ -142,6 +142,14 @@ func TestPickNodes(t *testing.T) {
 	require.Len(t, plan.PickNodes(plan.Occurrences[1], make([]int64, 4)), 1)
 }
 
+func TestPickFirstSelectsTheSameNodesInEveryRepetition(t *testing.T) {
+	plan := expandEvents(t, "{at_s: 1, kind: node_pause, role: relay, share: 0.25, pick: first, for_s: 1, repeat: 3, every_s: 2}")
+	require.Len(t, plan.Occurrences, 3)
+	for _, occurrence := range plan.Occurrences {
+		require.Equal(t, []int{0, 1}, plan.PickNodes(occurrence, make([]int64, 8)))
+	}
+}
+
 func TestLibraryCoversEveryKindActionAndMetricWithNonEmptyTargets(t *testing.T) {
 	paths, err := filepath.Glob("../../../../scenarios/*.yaml")
 	require.NoError(t, err)
