@@ -154,6 +154,7 @@ func (e *Engine) maintainPaths(observed recovery.Observation, open []paths.Path,
 			evidencePath = e.delivery.Route.Path
 		}
 		e.planner.IsLinkNarrow, e.planner.IsLinkFading, e.planner.Uplink = e.delivery.IsNarrow, e.delivery.IsFading, e.delivery.Uplink
+		e.planner.IsInterrupted = e.recovery.GetState() == recovery.Stalled || e.recovery.GetState() == recovery.Resuming
 		plan = e.planner.PlanPaths(e.now, observed.RoundTrip, grant, open, evidencePath)
 		// A further step would cancel the one that waits for a relay with capacity, whereas a spare path changes no epoch.
 		isStepRefused := decision.Step > wire.Step_WAIT && e.channel.LacksRelay(slotAdmittedBegin)

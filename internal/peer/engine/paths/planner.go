@@ -35,6 +35,8 @@ type Planner struct {
 	IsLinkNarrow bool
 	// IsLinkFading postpones the third relay path, whose probes would queue in each pause.
 	IsLinkFading bool
+	// IsInterrupted is true while evidence is missing, or the video is late or too slow.
+	IsInterrupted bool
 	// steadySince is when the link was last narrow or fading, or had no evidence.
 	steadySince time.Duration
 	// Uplink is that of the best route.
@@ -49,6 +51,7 @@ type Planner struct {
 	// refusedVersion is that of the newest grant to which the registry would not add a path.
 	refusedVersion uint64
 	search         routeSearch
+	soleRelay      soleRelayDetector
 }
 
 // NewPlanner returns a Planner. Unless keepsStandby is true, it keeps no idle relay path.
@@ -91,6 +94,9 @@ func (p *Planner) PlanPaths(now, roundTrip time.Duration, grant *wire.Grant, ope
 	}
 	if evidencePath != 0 && !p.IsLinkNarrow {
 		p.search.extendPlan(&plan, now, roundTrip, p.Uplink, open, proven)
+	}
+	if p.soleRelay.detectSoleRelay(now, open, p.IsInterrupted && p.keepsStandby && grant.KeepsTwoRelays) {
+		planSecondRelay(&plan, grant, evidencePath, canAddRelay)
 	}
 	return plan
 }
@@ -151,8 +157,7 @@ func (p *Planner) countExpectedRelays(now time.Duration, grant *wire.Grant, open
 // isLostInOutage reports whether path is retired and silent, and either blocksReplacement or has delayed a drain for
 // long. Each new epoch begins without evidence, even if the path still carries the session.
 func isLostInOutage(now time.Duration, path Path, blocksReplacement bool) bool {
-	isSilent := path.AnsweredAt == 0 || now-path.AnsweredAt >= answerTimeout
-	return path.Retired && isSilent && (blocksReplacement || now-path.RetiredAt >= connectTimeout)
+	return path.Retired && !path.isAnswering(now, answerTimeout) && (blocksReplacement || now-path.RetiredAt >= connectTimeout)
 }
 
 // isReplaced reports whether a working session should give up path, if that is spare.
