@@ -176,6 +176,8 @@ func (p *path) sendPacket(r *route, size int, isCheck bool, arrive func(local *u
 		source, destination = p.forwardAtRelay(source, destination, isCheck)
 		switch sim := p.instance.simulator; {
 		case sim.drawBool(p.relay.loss):
+		case sim.Now() < p.relay.resumesAt:
+			sim.Schedule(p.relay.resumesAt-sim.Now(), deliver)
 		case p.relay.delay > 0:
 			sim.Schedule(p.relay.delay, deliver)
 		default:

@@ -39,6 +39,8 @@ type relay struct {
 	// loss and delay apply to each packet that the relay forwards.
 	loss  float64
 	delay time.Duration
+	// resumesAt is the end of the newest pause, until which the relay holds packets and sends no report.
+	resumesAt time.Duration
 	// evidence is shared by all nodes, as the relay's reports make it.
 	evidence grayfailure.Evidence
 	// disconnectedNodes has one bit for each node ID without a control connection.
@@ -63,7 +65,7 @@ func (r *relay) startProcess() {
 func (r *relay) stopProcess() { r.table, r.rendezvous, r.paths = nil, nil, nil }
 
 func (r *relay) isConnectedTo(node core.NodeID) bool {
-	return r.table != nil && r.disconnectedNodes&(1<<node) == 0
+	return r.table != nil && r.disconnectedNodes&(1<<node) == 0 && r.simulator.Now() >= r.resumesAt
 }
 
 func (r *relay) forwardsFor(username string) bool { return r.paths[username] != nil && !r.dropsPackets }
@@ -84,11 +86,12 @@ func (p relayPool) Place(request pool.Request) (pool.Placement, error) {
 	hasCapacity := func(r *relay) bool {
 		return !r.isFull && (!r.isNearlyFull || !request.Standby || request.IsUrgent && !r.ignoresUrgency)
 	}
-	placement, err := p.placeOnMatch(func(r *relay) bool { return hasCapacity(r) && !slices.Contains(request.Avoid, r.id) })
-	if err != nil {
-		return p.placeOnMatch(hasCapacity)
+	for _, avoided := range [][]string{slices.Concat(request.Avoid, request.Retired), request.Avoid} {
+		if placement, err := p.placeOnMatch(func(r *relay) bool { return hasCapacity(r) && !slices.Contains(avoided, r.id) }); err == nil {
+			return placement, nil
+		}
 	}
-	return placement, nil
+	return p.placeOnMatch(hasCapacity)
 }
 
 func (p relayPool) Activate(relayID string) (pool.Placement, error) {

@@ -1,4 +1,4 @@
-// Package grayfailure decides from the complaints of sessions which servers run but serve badly.
+// Package grayfailure decides from the complaints of sessions, and from the servers' pauses, which servers run but serve badly.
 // It has no I/O, goroutines or clock. journal/gray-failures.md explains the rule.
 package grayfailure
 
@@ -15,6 +15,8 @@ const (
 	// A server becomes degraded when minComplaintCount sessions, and minComplaintShare of its users, complain.
 	// It stays so at half of both.
 	minComplaintCount, minComplaintShare = 5, 0.2
+	// With minComplaintCount users, it also becomes degraded when minPauseCount pauses within Window add up to minPausedTime. One pause predicts no other.
+	minPauseCount, minPausedTime = 2, 1500 * time.Millisecond
 	// excessFactor is how many times the share of a typical server that must be. Bad links of the peers raise all shares alike.
 	excessFactor = 3
 	// maxLoadShare is the share of the other servers' capacity that the whole load may need.
@@ -30,6 +32,8 @@ type Evidence struct {
 	// complaints is sorted by time, and has complaintCount in all.
 	complaints     []complaint
 	complaintCount int
+	// pauses is sorted by time.
+	pauses []pause
 	// heldUntil is the end of the newest hold of holdTime. isDegraded also needs capacity elsewhere.
 	heldUntil  time.Time
 	holdTime   time.Duration
@@ -39,6 +43,27 @@ type Evidence struct {
 type complaint struct {
 	receivedAt time.Time
 	count      int
+}
+
+type pause struct {
+	endedAt  time.Time
+	duration time.Duration
+}
+
+// AddPause records that the server has not run for duration, until now.
+func (e *Evidence) AddPause(now time.Time, duration time.Duration) {
+	e.pauses = slices.DeleteFunc(e.pauses, func(p pause) bool { return now.Sub(p.endedAt) >= Window })
+	e.pauses = append(e.pauses, pause{now, duration})
+}
+
+// sumPauses returns the number and the total duration of the pauses that have ended within Window.
+func (e *Evidence) sumPauses(now time.Time) (count int, total time.Duration) {
+	for _, p := range e.pauses {
+		if now.Sub(p.endedAt) < Window {
+			count, total = count+1, total+p.duration
+		}
+	}
+	return count, total
 }
 
 // AddComplaints records count complaints of different sessions.
@@ -76,6 +101,11 @@ func (s Server) getComplaintShare(now time.Time) float64 {
 	return float64(count) / float64(max(s.UserCount, count, 1))
 }
 
+func (s Server) getPausedShare(now time.Time) float64 {
+	_, pausedTime := s.sumPauses(now)
+	return pausedTime.Seconds() / Window.Seconds()
+}
+
 // JudgeServers updates the verdict of each server. At most half of them are degraded, the worst first, and
 // only while the others have capacity for the whole load. Call it several times a second.
 func JudgeServers(now time.Time, servers []Server) {
@@ -94,7 +124,7 @@ func JudgeServers(now time.Time, servers []Server) {
 		if s.isDegraded {
 			return 2
 		}
-		return s.getComplaintShare(now)
+		return min(max(s.getComplaintShare(now), s.getPausedShare(now)), 1)
 	}
 	slices.SortStableFunc(usable, func(a, b Server) int { return cmp.Compare(getPriority(b), getPriority(a)) })
 	remainingCount := len(usable) / 2
@@ -112,8 +142,12 @@ func (s Server) updateHold(now time.Time, servers []Server) {
 	if isHeld {
 		minCount, minShare = minCount/2, minShare/2
 	}
-	share := s.getComplaintShare(now)
-	if s.CountComplaints(now) < minCount || share < minShare || share < excessFactor*s.getTypicalShare(now, servers) {
+	hasComplaints := s.CountComplaints(now) >= minCount && s.getComplaintShare(now) >= minShare &&
+		s.exceedsTypicalShare(now, servers, Server.getComplaintShare)
+	pauseCount, pausedTime := s.sumPauses(now)
+	hasPauses := pausedTime >= minPausedTime && pauseCount >= minPauseCount && (isHeld || s.UserCount >= minComplaintCount) &&
+		s.exceedsTypicalShare(now, servers, Server.getPausedShare)
+	if !hasComplaints && !hasPauses {
 		return
 	}
 	if !isHeld && now.Sub(s.heldUntil) < relapseTimeout {
@@ -124,24 +158,24 @@ func (s Server) updateHold(now time.Time, servers []Server) {
 	s.heldUntil = now.Add(s.holdTime)
 }
 
-// getTypicalShare returns the lower median of the other servers that have users: of its region, if that has any.
-// Without any, nothing tells a fault of the server from one of the peers, and the result is 1.
-func (s Server) getTypicalShare(now time.Time, servers []Server) float64 {
+// exceedsTypicalShare compares getShare of s with the lower median of the other servers that have users: of its region, if that has any.
+// Without any, nothing tells a fault of the server from one of the peers, and the result is false.
+func (s Server) exceedsTypicalShare(now time.Time, servers []Server, getShare func(Server, time.Time) float64) bool {
 	var regional, all []float64
 	for _, other := range servers {
 		if other.Evidence == s.Evidence || other.UserCount == 0 {
 			continue
 		}
-		if all = append(all, other.getComplaintShare(now)); other.Region == s.Region {
-			regional = append(regional, other.getComplaintShare(now))
+		if all = append(all, getShare(other, now)); other.Region == s.Region {
+			regional = append(regional, getShare(other, now))
 		}
 	}
 	if len(regional) > 0 {
 		all = regional
 	}
 	if len(all) == 0 {
-		return 1
+		return false
 	}
 	slices.Sort(all)
-	return all[(len(all)-1)/2]
+	return getShare(s, now) >= excessFactor*all[(len(all)-1)/2]
 }

@@ -75,3 +75,28 @@ func TestEachRelapseDoublesTheHoldTime(t *testing.T) {
 		require.WithinDuration(t, expected, now, time.Second)
 	}
 }
+
+func TestOnlyRepeatedPausesThatStandOutDegradeAServer(t *testing.T) {
+	for name, test := range map[string]struct {
+		pausesMs  [3][]int
+		userCount int
+		expected  []int
+	}{
+		"two long pauses":   {[3][]int{nil, {800, 800}, {300}}, 100, []int{1}},
+		"many short pauses": {[3][]int{{300, 300, 300, 300, 300}}, 100, []int{0}},
+		"two short pauses":  {[3][]int{{700, 700}}, 100, nil},
+		"one long pause":    {[3][]int{{9000}}, 100, nil},
+		"all alike":         {[3][]int{{900, 900}, {700}, {400, 400}}, 100, nil},
+		"a few users":       {[3][]int{{900, 900}}, 4, nil},
+	} {
+		servers := newServers("aaa", 0, 0, 0)
+		for index, pausesMs := range test.pausesMs {
+			servers[index].UserCount = test.userCount
+			for _, pauseMs := range pausesMs {
+				servers[index].AddPause(start, time.Duration(pauseMs)*time.Millisecond)
+			}
+		}
+		require.Equal(t, test.expected, listDegraded(start, servers), name)
+		require.Empty(t, listDegraded(start.Add(Window), servers), name)
+	}
+}

@@ -167,7 +167,10 @@ func (c *connection) applyReportLocked(r *relay, report *control.Report) {
 	}
 	now := time.Now()
 	r.load, r.draining, r.isStopping, r.reportedAt = report.Load, report.Draining, report.Stopping, now
-	c.uptime = time.Duration(report.UptimeUs) * time.Microsecond
+	previousUptime := c.uptime
+	if c.uptime = time.Duration(report.UptimeUs) * time.Microsecond; previousUptime != 0 {
+		c.pool.recordReportGapLocked(now, r, c.uptime-previousUptime)
+	}
 	r.failures.add(now, report.FailureCount)
 	c.applyTicketReportLocked(now, r.hello, report)
 	r.evidence.AddComplaints(now, int(report.ComplaintCount))

@@ -48,6 +48,8 @@ type Request struct {
 	// Avoid lists relays to use only if no other has capacity. The same then holds for their
 	// zones and, for a standby path, their regions.
 	Avoid []string
+	// Retired lists the relays of the session's retired paths. One that was only late has the most headroom, but comes last in its region.
+	Retired []string
 	// AvoidRegion, unless it is "", is used only if no other region has capacity.
 	AvoidRegion string
 	// Regions is in order of preference. Those that it omits come last.
@@ -134,6 +136,10 @@ func (p *Pool) listCandidatesLocked(now time.Time, request Request) []*relay {
 	typicalRatio := p.getTypicalFailureRatioLocked(now)
 	candidates = preferRelays(candidates, func(r *relay) bool { return !r.evidence.IsDegraded() })
 	candidates = preferRelays(candidates, func(r *relay) bool { return !r.isSuspect(now, typicalRatio) })
+	if len(request.Retired) > 0 {
+		// They may have failed together with the session's relays, and not be known as dead yet.
+		candidates = preferRelays(candidates, func(r *relay) bool { return now.Sub(r.reportedAt) < minPauseGap })
+	}
 	avoided := filterRelays(p.relays, func(r *relay) bool { return slices.Contains(request.Avoid, r.hello.RelayId) })
 	candidates = preferRelays(candidates, func(r *relay) bool { return !slices.Contains(avoided, r) })
 	if request.AvoidRegion != "" {
@@ -150,6 +156,7 @@ func (p *Pool) listCandidatesLocked(now time.Time, request Request) []*relay {
 		})
 	}
 	candidates = preferNearestRegion(candidates, request.Regions)
+	candidates = preferRelays(candidates, func(r *relay) bool { return !slices.Contains(request.Retired, r.hello.RelayId) })
 	return preferRelays(candidates, func(r *relay) bool { return !slices.ContainsFunc(avoided, r.sharesZone) })
 }
 

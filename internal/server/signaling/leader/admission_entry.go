@@ -17,6 +17,14 @@ const priorityAgeOffset = 24 * time.Hour
 // repetition would send that one node 40,000 requests a second for a queue of 80,000, and stop its grants.
 const maxEstimateAge = 10 * time.Second
 
+// maxReplacementWait is the longest expected wait for admission with which a call gives up a working path for a better one.
+const maxReplacementWait = time.Second
+
+// hasAdmissionBacklog reports whether a new request for a standby would wait longer than maxReplacementWait.
+func (l *Leader) hasAdmissionBacklog(now time.Time) bool {
+	return l.queueDrainsAt.Sub(now) > maxReplacementWait
+}
+
 // admissionEntry is a session's one entry in the admission queue.
 type admissionEntry struct {
 	// request is the one that a grant admits.
@@ -148,7 +156,10 @@ func (s *session) buildAdmissionEntry(r *request, now time.Time) *admissionEntry
 		built.class, built.since = admission.ClassStandby, r.since.Add(-3*priorityAgeOffset)
 	case r.isAttempt() && grant.Epoch == 0:
 		built.class = admission.ClassJoin
-	case r.isAttempt() || s.awaitsWorkingPath(now):
+	case r.isAttempt():
+	case s.needsRecoveryPath(now):
+		// The time that the request has waited as a standby must not put it ahead of calls that stalled earlier.
+		built.since = selectLater(r.since, s.stall.fieldPresentSince)
 	case grant.FindPath(wire.PathID(grant.ActivePath)).GetRetired():
 		built.class, built.since = admission.ClassStandby, r.since.Add(-3*priorityAgeOffset)
 	case s.awaitsFirstProtection():
@@ -197,6 +208,7 @@ func (s *session) handleDecision(decision *nodewire.AdmissionDecision) {
 		if isJoin && entry.expectedAt.After(leader.joinsDrainAt) {
 			leader.joinsDrainAt = entry.expectedAt
 		}
+		leader.queueDrainsAt = selectLater(leader.queueDrainsAt, selectEarlier(entry.expectedAt, entry.estimatedAt.Add(2*maxEstimateAge)))
 		s.sendQueuedReplies(delay, "waiting for admission")
 		return
 	}

@@ -41,7 +41,9 @@ func (s *shard) leaveDegradedRelays(now time.Time) {
 	for _, key := range keys {
 		keptCount := 0
 		for _, user := range sortSessions(s.relayUsers[key]) {
-			if keptCount < canaryCount && user.isCanary(now) {
+			// A call is better off with its only standby, however bad, than in a long queue without one.
+			isLastStandby := s.leader.hasAdmissionBacklog(now) && user.state.Grant.CountUsablePaths(wire.PathKind_RELAY) == 1
+			if (keptCount < canaryCount || isLastStandby) && user.isCanary(now) {
 				keptCount++
 				continue
 			}

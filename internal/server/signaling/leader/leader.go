@@ -38,6 +38,8 @@ type Leader struct {
 	relays   relayMonitor
 	// joinsDrainAt is the latest time at which the admission leader has expected to grant a join of this node.
 	joinsDrainAt time.Time
+	// queueDrainsAt is the same for a request of any class. It follows an estimate only until that would have been renewed.
+	queueDrainsAt time.Time
 	// formatVersion is the registry format that all nodes support, and that of this node's commands.
 	formatVersion uint32
 	// sharedFormat is formatVersion for other goroutines.

@@ -54,6 +54,11 @@ func (s *session) placePaths(command *registry.PeerRequest) (failedRelayIDs []st
 				request.Avoid = append(request.Avoid, s.state.FindPlacement(path.Id).Config.RelayId)
 			}
 		}
+		for _, key := range s.iterateRelayPaths {
+			if key.isRetired {
+				request.Retired = append(request.Retired, key.id)
+			}
+		}
 		command.KeepsThirdRelay = s.shard.leader.keepsThirdRelay()
 		s.spreadOverRegions(command, &request)
 		s.placeRelayPath(command, request)

@@ -202,7 +202,7 @@ func (s *session) findDistantPath(region string) (distant *wire.Path) {
 		switch {
 		case path.Retired:
 			return nil
-		case l.getRouteRoundTrip(s.getRelayRegion(path)) < l.getRouteRoundTrip(region)+minRelocationGain:
+		case l.getRouteRoundTrip(s.getRelay(path).region) < l.getRouteRoundTrip(region)+minRelocationGain:
 			hasNearPath = true
 		case distant == nil || !path.InUse:
 			distant = path
@@ -262,7 +262,7 @@ func (s *session) planRelocation(now time.Time) *wire.Path {
 // Sessions whose media uses a relay go first.
 func (s *shard) relocatePaths(now time.Time) {
 	state := &s.relocation
-	if len(state.candidates) == 0 || state.budget.getDelay(now, relayPollInterval) > 0 {
+	if len(state.candidates) == 0 || state.budget.getDelay(now, relayPollInterval) > 0 || s.leader.hasAdmissionBacklog(now) {
 		return
 	}
 	var relayed, direct []*session

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/galewright/galewright/internal/server/registry"
@@ -15,6 +16,8 @@ const (
 	// relayLossTimeout is the time from a relay's last report to the retirement of
 	// its paths. A control connection that merely broke is back by then.
 	relayLossTimeout = time.Second
+	// relayOverdueTimeout replaces it for a relayed call all of whose relays are silent. Those are few, and their pictures have stopped.
+	relayOverdueTimeout = 600 * time.Millisecond
 	// lateRelayLossTimeout replaces it, for the calls that do not wait for a relay, for lateRelayMemory after a relay has returned
 	// from such a silence. A saturated relay does so again and again, and retiring its paths would add to every load.
 	lateRelayLossTimeout, lateRelayMemory = 10 * time.Second, 2 * time.Minute
@@ -107,6 +110,12 @@ func (m *relayMonitor) isLost(key relayKey, now time.Time) bool {
 	return now.Sub(m.isolatedAt) >= relayConnectTimeout && (!isKnown || relay.reportAge >= relayLossTimeout)
 }
 
+// isOverdue reports whether a relay that is usually punctual has missed two reports, while another has not.
+func (m *relayMonitor) isOverdue(key relayKey, now time.Time) bool {
+	relay := m.relays[key.id]
+	return now.Sub(m.isolatedAt) >= relayConnectTimeout && relay.reportAge >= relayOverdueTimeout && now.Sub(relay.lateAt) >= lateRelayMemory
+}
+
 // mayBeLate reports whether a silent relay will probably report again.
 func (m *relayMonitor) mayBeLate(key relayKey, now time.Time) bool {
 	relay := m.relays[key.id]
@@ -118,7 +127,7 @@ func (m *relayMonitor) mayBeLate(key relayKey, now time.Time) bool {
 // report of a busy relay would cost an admission for each of its paths, and move their load to the other relays.
 func (m *relayMonitor) isOutdated(key relayKey, now time.Time) bool {
 	if key.isRetired {
-		return m.relays[key.id].isAlive && !m.relays[key.id].isDegraded && !m.isLost(key, now)
+		return m.relays[key.id].isAlive && !m.relays[key.id].isDegraded && !m.isLost(key, now) && !m.isOverdue(key, now)
 	}
 	return m.isLost(key, now)
 }
@@ -128,23 +137,49 @@ func (s *shard) updateRetirements(now time.Time) {
 	s.relocatePaths(now)
 	affected := map[string]*session{}
 	for key, users := range s.relayUsers {
-		if s.leader.relays.isOutdated(key, now) {
+		if s.leader.relays.isOutdated(key, now) || !key.isRetired && s.leader.relays.isOverdue(key, now) {
 			maps.Copy(affected, users)
 		}
 	}
 	s.leaveDegradedRelays(now)
 	for _, session := range sortSessions(affected) {
-		for pathID, key := range session.iterateRelayPaths {
-			switch {
-			case !s.leader.relays.isOutdated(key, now), key.isRetired && session.isRelocated(pathID):
-			case s.leader.relays.mayBeLate(key, now) && !session.awaitsWorkingPath(now):
-			case key.isRetired:
-				session.proposeMaintenance(&registry.Command{ReinstatePath: pathID}, now)
-			default:
-				session.proposeMaintenance(&registry.Command{RetirePath: pathID}, now)
-			}
+		if command := session.selectRetirementCommand(now); command != nil {
+			session.proposeMaintenance(command, now)
 		}
 	}
+}
+
+// selectRetirementCommand returns the command that retires or reinstates the session's next outdated path, or nil.
+func (s *session) selectRetirementCommand(now time.Time) *registry.Command {
+	monitor := &s.shard.leader.relays
+	for pathID, key := range s.iterateRelayPaths {
+		switch {
+		case !key.isRetired && s.hasOnlyOverdueRelays(now):
+			return &registry.Command{RetirePath: pathID}
+		case !monitor.isOutdated(key, now), key.isRetired && s.isRelocated(pathID):
+		case monitor.mayBeLate(key, now) && !s.awaitsWorkingPath(now):
+		case !key.isRetired:
+			return &registry.Command{RetirePath: pathID}
+		case !s.needsRecoveryPath(now):
+			// In a stall, this would cancel the request for a replacement before the relay has shown that it works.
+			return &registry.Command{ReinstatePath: pathID}
+		}
+	}
+	return nil
+}
+
+// continueRetirement spares a session that has lost several relays one poll for each.
+func (s *session) continueRetirement(now time.Time) *registry.Command {
+	if !slices.ContainsFunc(s.relayKeys, func(key relayKey) bool { return key.isRetired }) {
+		return nil
+	}
+	return s.selectRetirementCommand(now)
+}
+
+// hasOnlyOverdueRelays reports whether the call is relayed, and all of its several relays have fallen silent.
+func (s *session) hasOnlyOverdueRelays(now time.Time) bool {
+	return len(s.relayKeys) > 1 && s.isRelayed() &&
+		!slices.ContainsFunc(s.relayKeys, func(key relayKey) bool { return !s.shard.leader.relays.isOverdue(key, now) })
 }
 
 // iterateRelayPaths yields the ID and the relay of each relay path.

@@ -33,6 +33,7 @@ type session struct {
 	requests []*request
 	// admissionEntry is the session's entry in the admission queue, or nil.
 	admissionEntry *admissionEntry
+	stall          stallState
 
 	// attemptDeadline belongs to the attempt of attemptEpoch.
 	attemptEpoch    uint64
@@ -104,6 +105,7 @@ func (s *session) reconcile() {
 		s.shard.leader.countFreeze(freeze)
 	}
 	s.proposeDeferredRequest(now)
+	s.trackStall(now)
 	s.reconcileAdmission(now)
 	for _, role := range roles {
 		if peer := s.getPeer(role); peer.socket.isOpen() && peer.sentVersion < s.state.Version {
@@ -165,6 +167,9 @@ func (s *session) selectMaintenance(freezes freezeView, now time.Time) *registry
 		s.attemptEpoch, s.attemptDeadline = grant.Epoch, now.Add(s.getRemainingAttemptTime())
 	}
 	if command := s.selectLegUpdate(); command != nil {
+		return command
+	}
+	if command := s.continueRetirement(now); command != nil {
 		return command
 	}
 	if grant.Outcome == wire.Outcome_OPEN && s.hasPassed(s.attemptDeadline, now) {

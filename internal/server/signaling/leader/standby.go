@@ -67,7 +67,10 @@ func (s *session) spreadOverRegions(command *registry.PeerRequest, request *pool
 func (s *session) isProtected() bool {
 	grant, fieldRegion := s.state.Grant, s.placement.location.findFieldRegion()
 	return grant.FindPath(wire.PathID(grant.ActivePath)).GetKind() == wire.PathKind_DIRECT &&
-		slices.ContainsFunc(s.listUsableRelayPaths(), func(path *wire.Path) bool { return s.getRelayRegion(path) != fieldRegion })
+		slices.ContainsFunc(s.listUsableRelayPaths(), func(path *wire.Path) bool {
+			relay := s.getRelay(path)
+			return relay.region != fieldRegion && !relay.isDegraded
+		})
 }
 
 // leavesDetourItself reports whether the field peer ranks a detour as a spare path. The release that does also has tickets.
@@ -92,8 +95,8 @@ func (s *session) findRedundantPath(regions []string) *wire.Path {
 	if !s.state.Grant.KeepsTwoRelays || len(usable) != 2 {
 		return nil
 	}
-	shared := s.getRelayRegion(usable[0])
-	if s.getRelayRegion(usable[1]) != shared || !slices.ContainsFunc(regions, func(region string) bool { return region != shared }) {
+	shared := s.getRelay(usable[0]).region
+	if s.getRelay(usable[1]).region != shared || !slices.ContainsFunc(regions, func(region string) bool { return region != shared }) {
 		return nil
 	}
 	for _, path := range slices.Backward(usable) {
@@ -113,6 +116,6 @@ func (s *session) listUsableRelayPaths() (usable []*wire.Path) {
 	return usable
 }
 
-func (s *session) getRelayRegion(path *wire.Path) string {
-	return s.shard.leader.relays.relays[s.state.FindPlacement(path.Id).Config.RelayId].region
+func (s *session) getRelay(path *wire.Path) monitoredRelay {
+	return s.shard.leader.relays.relays[s.state.FindPlacement(path.Id).Config.RelayId]
 }
