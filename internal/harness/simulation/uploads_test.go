@@ -22,6 +22,14 @@ func TestUploadContinuesWithinFiveSecondsOfItsSFUsDeath(t *testing.T) {
 	}}.check(t)
 }
 
+func TestUploadOverASatelliteContinuesWithinFiveSecondsOfItsSFUsDeath(t *testing.T) {
+	groupScript{
+		durationSeconds: 20, hasFullVideo: true, group: "experts: 1, field_links: [geo], expert_link: office, files: {share: 1, size_bytes: 6000000}",
+		events: []string{"at_s: 10, kind: node_kill, role: sfu, share: 0.5, pick: busiest"},
+		expect: []string{"metric: save_gap_s, window_s: [8, 20], stat: max, max: 5"},
+	}.check(t)
+}
+
 func TestStorageOutageHoldsTheUploadButNotThePictureOfTheNextSFU(t *testing.T) {
 	groupScript{durationSeconds: 40, group: uploadGroup, events: []string{
 		"at_s: 3, kind: node_crash, role: storage, share: 1, for_s: 12", "at_s: 5, kind: node_kill, role: sfu, share: 0.5, pick: busiest",

@@ -94,7 +94,7 @@ func (d *Device) advanceCall(now time.Duration) time.Duration {
 	next, dueAt := d.chooseLeg()
 	d.switchLeg(next)
 	d.applyUses()
-	d.AsDeviceLeg().ShareUplink(now, d.current.engine.AsDeviceLeg())
+	d.AsDeviceLeg().ShareUplink(now, d.current.engine.AsDeviceLeg(), len(d.legs))
 	deadline = min(deadline, dueAt, d.messages.advance(d))
 	d.advanceLegs(false)
 	deadline = min(deadline, d.reportChanges())

@@ -52,8 +52,9 @@ func (d *departure) advance(e *Engine) {
 	}
 }
 
-// ShareUplink is dataplane.Plane.ShareUplink for the files of this leg.
-func (l DeviceLeg) ShareUplink(now time.Duration, media DeviceLeg) {
+// ShareUplink is dataplane.Plane.ShareUplink for the files of this leg, which is one of legCount.
+func (l DeviceLeg) ShareUplink(now time.Duration, media DeviceLeg, legCount int) {
+	l.engine.plane.SetOtherLegs(legCount > 1)
 	l.engine.plane.ShareUplink(now, media.engine.plane)
 }
 

@@ -28,7 +28,9 @@ type Estimator struct {
 	state                     state
 	rate, limit               float64
 	grantedStartRate, maxRate float64
-	demand                    Demand
+	// inheritedRate is set by InheritRate, and is 0 from the first measurement.
+	inheritedRate float64
+	demand        Demand
 	// deliveryRate is the mean of recent arrivals, and capacity their rate while the route was busy.
 	deliveryRate, capacity       float64
 	queueDelay, assumedRoundTrip time.Duration
@@ -86,7 +88,7 @@ func (e *Estimator) SetGrant(startRate, maxRate float64) {
 // It keeps keptShare of the limit, and at least the start rate.
 func (e *Estimator) Restart(keptShare float64) {
 	startRate := min(e.grantedStartRate, tuned.startRate, e.GetLinkRate(), maxStartSize*8/e.GetRoundTrip().Seconds())
-	e.setLimit(max(e.limit*keptShare, startRate))
+	e.setLimit(max(e.limit*keptShare, startRate, e.getInheritedRate()))
 	e.state, e.uncongestedRoundCount, e.demand.MinRate, e.emptiedAt = startup, math.Inf(1), 0, clock.Never
 	e.resetMeters()
 }
@@ -277,6 +279,7 @@ func (e *Estimator) addSamples(now time.Duration, report *Report) {
 		return
 	}
 	e.meter.setRate(e.limit)
+	e.inheritedRate = 0
 	baseDelay, jitter := e.delay.base.getValue(), e.delay.getJitter()
 	for _, sample := range report.Samples {
 		sample.SkippedSize = e.spacing.limitSkippedSize(sample, sample.ArrivedAt-e.meter.arrivedAt)

@@ -121,6 +121,9 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 func (p *Plane) HandlePeerRestart(now time.Duration) {
 	p.now = now
 	p.remoteFeatures = 0
+	if p.legFiles.hasOtherLegs {
+		p.routes.KeepUplinkRates()
+	}
 	p.routes.MarkPayloadsLost(route.AllPayloads)
 	p.messages.HandlePeerRestart()
 	p.transfers.DiscardProvisionalTransfers()

@@ -24,6 +24,8 @@ const (
 type legFiles struct {
 	// files is set in the plane of the video, and media in the plane of the files.
 	files, media *Plane
+	// hasOtherLegs is set by SetOtherLegs.
+	hasOtherLegs bool
 	// plannedAt is the time of the newest plan of any track, and planInterval the time from the one before.
 	plannedAt, planInterval time.Duration
 	// backgroundHeldUntil stops the segments of background transfers, also with a single leg.
@@ -54,6 +56,9 @@ func (p *Plane) ShareUplink(now time.Duration, media *Plane) {
 		p.legFiles.backgroundHeldUntil = now + backgroundHoldTime
 	}
 }
+
+// SetOtherLegs states whether the plane is the primary one of several legs. Its routes to a new SFU then continue at a part of the old ones' rate.
+func (p *Plane) SetOtherLegs(hasOtherLegs bool) { p.legFiles.hasOtherLegs = hasOtherLegs }
 
 // getFilePlane returns the plane whose files share the uplinks with the video of p.
 func (p *Plane) getFilePlane() *Plane { return cmp.Or(p.legFiles.files, p) }

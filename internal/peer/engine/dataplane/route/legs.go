@@ -14,6 +14,15 @@ const (
 	maxLinkRateRatio = 2
 )
 
+// KeepUplinkRates precedes the replacement of all routes by those to another server. The uplinks have not failed, so their rates still hold.
+func (t *Table) KeepUplinkRates() {
+	for _, leader := range t.leaders {
+		if !leader.isIdle {
+			leader.uplink.lastingRate, leader.uplink.lastingUntil = leader.Estimator.GetLastingRate(), leader.answeredAt+idleTimeout
+		}
+	}
+}
+
 // SharesBottleneck reports whether the packets of r delay those of video, which is a route of another leg of the device.
 // They do not if video has a slower link beyond the uplink. The rate of an intermittent link is too uncertain to show that.
 func (r *Route) SharesBottleneck(video *Route) bool {

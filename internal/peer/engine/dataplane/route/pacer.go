@@ -171,8 +171,9 @@ func (r *Route) isWindowOpen(class Class) bool {
 	switch class {
 	case Files:
 		// Without media, the least window needs no confirmation, because no other packets would bring one.
+		// Neither does a route whose uplink has just proved its rate.
 		return r.mediaUntil <= r.payloadSentAt && !r.IsOverdue() && r.history.inFlightSize < minWindowSize ||
-			r.IsConfirmed() && float64(r.history.inFlightSize) < r.getFileWindow()
+			(r.IsConfirmed() || r.Estimator.HasInheritedRate() && !r.IsOverdue()) && float64(r.history.inFlightSize) < r.getFileWindow()
 	case MinFiles:
 		return r.IsConfirmed() && r.delay < outageTimeout
 	case Video:

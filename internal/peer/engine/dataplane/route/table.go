@@ -122,6 +122,9 @@ func (t *Table) AddRoute(now time.Duration, path wire.PathID, info transport.Rou
 		route.Estimator.MarkStream()
 	}
 	route.uplink = t.acquireUplink(info.Uplink, info.Cost)
+	if now < route.uplink.lastingUntil {
+		route.Estimator.InheritRate(route.uplink.lastingRate)
+	}
 	t.routes = append(t.routes, route)
 	t.updateRankedCosts()
 	route.uplink.trial.handleNewRoute(now, route)

@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/bandwidth"
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/packet"
@@ -23,6 +24,9 @@ type uplink struct {
 	arrivals         peakRateMeter
 	// wasIntermittent is true once a route has delivered irregularly. The small packets of a deep fade no longer show that.
 	wasIntermittent bool
+	// A route that opens before lastingUntil starts at lastingRate.
+	lastingRate  float64
+	lastingUntil time.Duration
 	// leader is the best ranked route, or nil.
 	leader *Route
 	trial  streamTrial
