@@ -24,6 +24,8 @@ const (
 	FeatureAV1 Features = 1 << 9
 	// FeatureTracks is the TrackReport, and the records of the tracks that it has negotiated.
 	FeatureTracks Features = 1 << 10
+	// FeaturePrefetch is announced by a peer whose status ignores the provisional transfers of an SFU.
+	FeaturePrefetch Features = 1 << 11
 	// FeatureGroupCalls is the sender of a message, the list of participants, and the faults of other legs.
 	FeatureGroupCalls Features = 1 << 12
 	// FeatureSFU is announced by an SFU, which can read what passes through it.
@@ -34,7 +36,7 @@ const (
 
 // SupportedFeatures is the set of this release.
 const SupportedFeatures = FeatureBlindSending | FeatureIntentReceipts | FeatureMessageReceipts | FeatureSpeechRepair |
-	FeaturePeerMessages | FeatureGroupCalls | FeatureTracks
+	FeaturePeerMessages | FeatureGroupCalls | FeatureTracks | FeaturePrefetch
 
 // Has reports whether f contains all of features.
 func (f Features) Has(features Features) bool { return f&features == features }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -279,7 +280,8 @@ func (h *sfuHost) StartLeg(config native.Config, stopped func(engine.Status, boo
 	}
 	p.onAudio = func(packet wire.AudioPacket) { h.speechCount++; config.Events.AudioReceived(packet) }
 	p.onMessage = func(message wire.Message) { h.messageCount++; config.Events.MessageReceived(message) }
-	p.Output = &fileOutput{peer: p, executor: transferio.NewExecutor(stored, nil), onProgress: config.Events.TransferProgressed}
+	openSource := func(id wire.TransferID) (io.ReaderAt, error) { return config.OpenSource(id.String()) }
+	p.Output = &fileOutput{peer: p, executor: transferio.NewExecutor(stored, openSource), onProgress: config.Events.TransferProgressed}
 	p.onSettings = func() { config.Events.SettingsChanged(p.settings) }
 	p.onStop = func() { stopped(p.status, p.device.HasSessionEnded()) }
 	return sfuLeg{p, engine.NewLeg(p.device.Engine)}, nil

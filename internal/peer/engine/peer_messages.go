@@ -24,6 +24,9 @@ func (e *Engine) handlePeerMessage(message *wire.PeerMessage) {
 		// Their records may be on the way, and the sender repeats its offers.
 		message.Offers = nil
 	}
+	if e.state.HasSfu {
+		e.plane.GetTransfers().Receiver.ExpectPrefetches()
+	}
 	e.plane.GetTransfers().HandlePeerOffers(message, e.state.PeerState)
 }
 

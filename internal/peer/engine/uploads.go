@@ -61,6 +61,16 @@ func (l DeviceLeg) ShareUplink(now time.Duration, media DeviceLeg, legCount int)
 // GetFileReceiver returns the receiver of the device's uploads.
 func (l *Leg) GetFileReceiver() *transfer.Receiver { return &l.engine.plane.GetTransfers().Receiver }
 
+// Prefetch calls [transfer.Manager.Prefetch]. The source has the locator of SendFile.
+func (l *Leg) Prefetch(id wire.TransferID, file *wire.FileInfo, availableCount uint32) {
+	l.engine.plane.GetTransfers().Prefetch(id, file, availableCount)
+}
+
+// WithdrawPrefetches calls [transfer.Manager.WithdrawPrefetches].
+func (l *Leg) WithdrawPrefetches(shouldWithdraw func(wire.TransferID) bool) {
+	l.engine.plane.GetTransfers().WithdrawPrefetches(shouldWithdraw)
+}
+
 // SendFile offers a stored file to the device. Its source has the locator id.String().
 func (l *Leg) SendFile(now time.Duration, id wire.TransferID, file *wire.FileInfo) error {
 	return l.engine.SendFile(now, &wire.OutgoingFile{Id: uint64(id), File: file, Source: id.String()})

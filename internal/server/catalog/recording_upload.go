@@ -56,7 +56,7 @@ func (uploadedSegment) Withhold(wire.Epoch) (string, error) { return "", nil }
 
 // Publish stores the result of UploadConfig.RedactSegment. Its key is its digest, so a replaced SFU's write changes no object.
 func (s uploadedSegment) Publish(wire.Epoch) (key string, err error) {
-	u, entry := s.uploads, s.buildEntry(kindSegment)
+	u, entry := s.uploads, s.uploads.BuildEntry(kindSegment, s.id, s.info)
 	if known, err := u.catalog.readEntryAt(u.ctx, formatUploadedKey(u.config.Call, entry.ID)); err == nil {
 		return known.Key, nil
 	} else if !errors.Is(err, fs.ErrNotExist) {

@@ -153,18 +153,17 @@ func (f *uploadedFile) Publish(epoch wire.Epoch) (key string, err error) {
 	if key, err = f.File.Publish(epoch); err != nil {
 		return "", err
 	}
-	entry := f.buildEntry(KindFile)
+	entry := u.BuildEntry(KindFile, f.id, f.info)
 	entry.Key = key
 	return key, objectstore.WrapBucketError(u.catalog.AddEntry(u.ctx, u.config.Call, entry))
 }
 
-// buildEntry leaves Key empty.
-func (f *uploadedFile) buildEntry(kind string) *Entry {
-	u := f.uploads
+// BuildEntry returns the entry of the upload id, without its Key.
+func (u *Uploads) BuildEntry(kind string, id wire.TransferID, info *wire.FileInfo) *Entry {
 	return &Entry{
-		ID: DeriveFileID(u.config.SessionID, f.id), Kind: kind, CallID: u.config.Call.ID,
-		Name: f.info.Name, Directory: f.info.Directory, OriginalName: f.info.OriginalName, MIMEType: f.info.MimeType,
-		Metadata: f.info.Metadata, Size: f.info.Size, SHA256: hex.EncodeToString(f.info.Digest),
+		ID: DeriveFileID(u.config.SessionID, id), Kind: kind, CallID: u.config.Call.ID,
+		Name: info.Name, Directory: info.Directory, OriginalName: info.OriginalName, MIMEType: info.MimeType,
+		Metadata: info.Metadata, Size: info.Size, SHA256: hex.EncodeToString(info.Digest),
 		Sender: u.config.Sender, SessionID: u.config.SessionID, StoredAt: u.config.GetWallTime().UTC().Truncate(time.Millisecond),
 	}
 }

@@ -30,6 +30,8 @@ type callFiles struct {
 	entries map[catalog.FileID]*catalog.Entry
 	// isListing is true while a listing runs or waits. isOutdated is true if another must follow it.
 	isListing, isOutdated bool
+	// arriving holds the uploads that are sent on before they are stored.
+	arriving map[catalog.FileID]*arrivingFile
 }
 
 // deliveryState is what one instance of a leg has offered.
@@ -40,7 +42,8 @@ type deliveryState struct {
 }
 
 func newCallFiles(c *call, record *registry.Call) callFiles {
-	return callFiles{call: c, key: catalog.CallKey{ID: record.Id, CreatedAtMs: record.CreatedAtMs}, rank: record.Version}
+	return callFiles{call: c, key: catalog.CallKey{ID: record.Id, CreatedAtMs: record.CreatedAtMs}, rank: record.Version,
+		arriving: map[catalog.FileID]*arrivingFile{}}
 }
 
 // maskID turns the ID of a file into that of its transfer to a store, and back. A participant's next device gets the file again.
@@ -49,19 +52,32 @@ func maskID(id uint64, storeID string) uint64 {
 	return id ^ binary.BigEndian.Uint64(digest[:])
 }
 
+// getDeliveryID returns the ID of the transfer of file to the leg's device. It is called under the call's mutex.
+func (l *leg) getDeliveryID(file catalog.FileID) wire.TransferID {
+	return wire.TransferID(maskID(uint64(file), l.deliveries.storeID))
+}
+
 // trackDeviceLocked follows each change of l.state.
 func (f *callFiles) trackDeviceLocked(l *leg) {
 	if l.state.StoreID != l.deliveries.storeID && !f.call.isStandby {
+		if l.deliveries.storeID != "" {
+			l.withdrawPrefetchesLocked(func(wire.TransferID) bool { return true })
+		}
 		l.deliveries = deliveryState{l.state.StoreID, map[catalog.FileID]bool{}}
 		f.requestListingLocked()
 	}
 }
 
-func (f *callFiles) handleProgress(progress transfer.Progress) {
-	if !progress.Outgoing && progress.State == wire.TransferState_TRANSFER_COMPLETED {
-		f.call.mutex.Lock()
-		defer f.call.mutex.Unlock()
+func (f *callFiles) handleProgress(l *leg, progress transfer.Progress) {
+	if progress.Outgoing || !progress.State.IsTerminal() {
+		return
+	}
+	f.call.mutex.Lock()
+	defer f.call.mutex.Unlock()
+	if progress.State == wire.TransferState_TRANSFER_COMPLETED {
 		f.requestListingLocked()
+	} else {
+		f.dropArrivingLocked(f.arriving[catalog.DeriveFileID(l.participant.SessionId, progress.ID)])
 	}
 }
 
@@ -88,6 +104,9 @@ func (f *callFiles) offerStoredFiles() {
 		}
 		for _, l := range c.legs {
 			err = errors.Join(err, l.offerFilesLocked(entries))
+		}
+		for _, entry := range entries {
+			f.dropArrivingLocked(f.arriving[entry.ID])
 		}
 	}
 	if err != nil {
@@ -128,8 +147,8 @@ func (l *leg) offerFilesLocked(entries []*catalog.Entry) (err error) {
 			if l.deliveries.isOffered[entry.ID] || !isRecipient(l.participant, entry) {
 				continue
 			}
-			id := wire.TransferID(maskID(uint64(entry.ID), l.deliveries.storeID))
-			if offerErr := end.SendFile(now, id, entry.BuildFileInfo()); errors.Is(offerErr, transfer.ErrTooManyTransfers) {
+			offerErr := end.SendFile(now, l.getDeliveryID(entry.ID), entry.BuildFileInfo())
+			if errors.Is(offerErr, transfer.ErrTooManyTransfers) || errors.Is(offerErr, transfer.ErrWithdrawing) {
 				err = offerErr
 				return
 			}
@@ -157,11 +176,19 @@ func (l *leg) openDelivery(locator string) (io.ReaderAt, error) {
 	l.session.ReadLeg(func(now time.Duration, end *engine.Leg) {
 		file.ID = catalog.FileID(maskID(id, end.GetState(now).StoreID))
 	})
+	arriving := l.call.files.arriving[file.ID]
 	l.call.mutex.Unlock()
-	if err := server.storage.checkAccess(); err != nil {
+	if arriving != nil {
+		return &arrivingReader{files: &l.call.files, file: arriving}, nil
+	}
+	return server.openStoredFile(file)
+}
+
+func (s *Server) openStoredFile(file catalog.FileKey) (io.ReaderAt, error) {
+	if err := s.storage.checkAccess(); err != nil {
 		return nil, objectstore.WrapBucketError(err)
 	}
-	_, content, err := server.storage.catalog.OpenFile(server.ctx, file)
+	_, content, err := s.storage.catalog.OpenFile(s.ctx, file)
 	if errors.Is(err, fs.ErrNotExist) {
 		// Unlike a missing local file, a deleted one cannot return.
 		return nil, transfer.ErrSourceMissing

@@ -10,7 +10,9 @@ import (
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/intent"
 	"github.com/galewright/galewright/internal/peer/engine/message"
+	"github.com/galewright/galewright/internal/peer/engine/transfer"
 	"github.com/galewright/galewright/internal/peer/native"
+	"github.com/galewright/galewright/internal/server/catalog"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/sfu/forwarding"
 	"github.com/galewright/galewright/internal/wire"
@@ -51,8 +53,9 @@ type leg struct {
 func (l *leg) connect() (err error) {
 	server := l.call.server
 	l.deliveries, l.recordingStatus = deliveryState{}, sentStatus{}
+	files := l.buildStore()
 	l.session, err = l.call.driver.StartLeg(native.Config{
-		IsSFU: true, URLs: server.listNodeURLs(), Store: l.buildStore(), OpenSource: l.openDelivery,
+		IsSFU: true, URLs: server.listNodeURLs(), Store: files, OpenSource: l.openDelivery,
 		Token:             func(context.Context) (string, error) { return *l.token.Load(), nil },
 		FetchURLs:         func(context.Context) ([]string, error) { return server.listNodeURLs(), nil },
 		UnattendedChoices: new(intent.MediaChoices),
@@ -64,10 +67,13 @@ func (l *leg) connect() (err error) {
 			MessageReceived: func(received wire.Message) { l.call.forwardMessage(l, received) },
 			SettingsChanged: func(engine.Settings) { l.call.synchronize() },
 
-			TransferProgressed: l.call.files.handleProgress,
+			TransferProgressed: func(progress transfer.Progress) { l.call.files.handleProgress(l, progress) },
 		},
 		Logger: l.call.logger.With("participant", l.participant.Id),
 	}, func(status engine.Status, hasEnded bool) { l.call.handleLegStop(l, status, hasEnded) })
+	if uploads, hasStorage := files.incomingFiles.(*catalog.Uploads); hasStorage && err == nil {
+		l.call.files.observeUploads(l.session, uploads)
+	}
 	return err
 }
 

@@ -73,9 +73,11 @@ type Server struct {
 	config      Config
 	incarnation uint64
 	// driver serves the rare timers and tasks, and all legs unless the server has hostDrivers.
-	driver       Driver
-	hostDrivers  hostDrivers
-	storage      *storage
+	driver      Driver
+	hostDrivers hostDrivers
+	storage     *storage
+	// arrivingSize is the size of all calls' arrivingFiles.
+	arrivingSize atomic.Int64
 	uploadMemory uploadMemory
 
 	// ctx ends when the server closes.

@@ -34,7 +34,7 @@ func (c *checker) checkTransfers() {
 }
 
 // checkSegmentOwners requires all file data to belong to a known transfer. It also
-// fails if the segment layout changes and the recorder does not.
+// fails if the segment layout changes and the recorder does not. An SFU's prefetch may never get a record, but is then not published.
 func (c *checker) checkSegmentOwners() {
 	known := map[wire.TransferID]bool{}
 	for _, offer := range c.Offers {
@@ -45,8 +45,14 @@ func (c *checker) checkSegmentOwners() {
 			known[wire.TransferID(transfer.GetId())] = true
 		}
 	}
+	for _, operation := range c.StoreOperations {
+		if c.Legs != nil && operation.Kind == history.FilePublished && !known[operation.Transfer] {
+			c.reportf(operation.At, "%s publishes the unknown transfer %d", c.FormatInstance(operation.Instance), operation.Transfer)
+		}
+	}
 	for _, traffic := range c.Traffic {
-		if traffic.Kind == history.Segments && !known[traffic.Transfer] {
+		isFromSFU := c.Legs != nil && traffic.Sent == c.IsSFU(c.Roles[traffic.Instance])
+		if traffic.Kind == history.Segments && !known[traffic.Transfer] && !isFromSFU {
 			c.reportf(traffic.At, "%s has segments of the unknown transfer %d",
 				c.FormatInstance(traffic.Instance), traffic.Transfer)
 			return

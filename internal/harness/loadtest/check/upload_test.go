@@ -50,3 +50,15 @@ func TestSFUBuffersNoChunkOfAnOlderEpochThanItsOwnNewest(t *testing.T) {
 		require.Equal(t, isSameInstance, strings.Contains(violations, `accepted "write" under epoch 1`), violations)
 	}
 }
+
+func TestViewerPublishesNoFileThatTheRegistryLacks(t *testing.T) {
+	for _, kind := range []history.StoreOperationKind{history.FileSynced, history.FilePublished} {
+		b, viewer := historytest.NewBuilder(), historytest.NewBuilder()
+		viewer.AddStoreOperation(12, expert, history.StoreOperation{Kind: kind})
+		b.ViewerLegs = []*history.Session{viewer.Session}
+		legs, err := analysis.AnalyzeLegs(b.Run, b.Session)
+		require.NoError(t, err)
+		violations := fmt.Sprint(check.FindViolations(legs[1]))
+		require.Equal(t, kind == history.FilePublished, strings.Contains(violations, "publishes the unknown transfer"), violations)
+	}
+}

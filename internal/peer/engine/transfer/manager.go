@@ -73,6 +73,8 @@ func (m *Manager) SendFile(id wire.TransferID, file *wire.FileInfo) error {
 	_, isFinished := m.finished[id]
 	if known := m.findState(id); isFinished || known != nil && known.isTerminal() {
 		return ErrAlreadyEnded
+	} else if sent := m.Sender.byID[id]; sent != nil && sent.isPrefetch() {
+		return m.promotePrefetch(sent)
 	} else if known != nil {
 		return nil
 	}
@@ -142,6 +144,9 @@ func (m *Manager) HandleRecord(record *wire.Transfer) {
 	}
 	delete(m.finished, id)
 	m.reconcileProvisional(record)
+	if sent := m.Sender.byID[id]; sent != nil {
+		sent.endPrefetch()
+	}
 	transfer := m.findState(id)
 	switch {
 	case transfer == nil && record.Sender == m.role:
@@ -250,6 +255,9 @@ func (m *Manager) HandleResult(now time.Duration, result Result) error {
 	}
 	if m.handleObsoleteResult(now, result) {
 		return nil
+	}
+	if sent := m.Sender.byID[result.Transfer]; sent != nil {
+		result = sent.excuseFailedRead(result)
 	}
 	common := m.findState(result.Transfer)
 	wasResolving := common.isResolving
@@ -362,7 +370,12 @@ func (m *Manager) releaseFinished() {
 		return transfer.isReleased
 	}
 	m.Sender.transfers = slices.DeleteFunc(m.Sender.transfers, func(transfer *outgoing) bool {
-		return release(&transfer.state)
+		isReleased := release(&transfer.state)
+		if isReleased && transfer.isPrefetch() {
+			// The file may still be sent.
+			delete(m.finished, transfer.id)
+		}
+		return isReleased
 	})
 	m.Receiver.transfers = slices.DeleteFunc(m.Receiver.transfers, func(transfer *incoming) bool {
 		return release(&transfer.state)

@@ -44,6 +44,8 @@ type outgoing struct {
 	// readingSize is the size of the chunks in the outstanding read.
 	readingSize int
 	peerOffer   peerOffer
+	// prefetch is nil unless Manager.Prefetch has started the transfer, and neither SendFile nor a record has followed.
+	prefetch *prefetch
 }
 
 // outgoingChunk is a chunk in the send buffer. A segment in neither mask is in flight.
@@ -74,7 +76,7 @@ func (o *outgoing) applyInventory(inventory *Inventory) error {
 		return err
 	}
 	o.inventoryStatus, o.refusal, o.partialMasks = inventoryCurrent, wire.Reason_NO_REASON, partialMasks
-	o.unread = o.file.ListChunks().Subtract(complete).Subtract(o.claimed)
+	o.replaceUnread(o.file.ListChunks().Subtract(complete).Subtract(o.claimed))
 	return nil
 }
 
@@ -128,6 +130,11 @@ func (o *outgoing) claimChunks(buffer []*outgoingChunk, chunks []Chunk) []*outgo
 	return buffer
 }
 
+// awaitsRegistry reports whether the registry has yet to record the offer or a local failure.
+func (o *outgoing) awaitsRegistry() bool {
+	return !o.isPrefetch() && (o.record == nil || o.failure != "" && !o.isTerminal())
+}
+
 func (o *outgoing) isReadStalled(schedule *schedule) bool {
 	return o.readingSize > 0 && schedule.isDue(o.operationStartedAt+readStallTimeout)
 }
@@ -155,7 +162,7 @@ func (o *outgoing) planRelease(schedule *schedule) {
 	case o.isResolving:
 		o.sourceOpen = false
 		schedule.startOperation(&o.state, CheckSource, nil)
-	case o.isTerminal():
+	case o.isTerminal() || o.isPrefetch() && o.failure != "":
 		schedule.startLastOperation(&o.state, CloseSource)
 	case len(o.unread) == 0 && o.sourceOpen:
 		o.sourceOpen = false
@@ -167,7 +174,7 @@ func (o *outgoing) planRelease(schedule *schedule) {
 // cancelled before its offer is still offered, so that the registry ends it.
 func (o *outgoing) buildChange() *wire.TransferChange {
 	switch {
-	case o.record == nil && o.isOfferHeld:
+	case o.record == nil && (o.isOfferHeld || o.isPrefetch()):
 	case o.record == nil:
 		return &wire.TransferChange{Id: uint64(o.id), Offer: o.file}
 	case o.failure != "" && o.record.State == wire.TransferState_TRANSFER_ACTIVE:

@@ -49,6 +49,9 @@ func (p *peerOffers) planOffers(schedule *schedule, transfers []*outgoing) {
 			offer.dueAt, offer.delay = 0, 0
 			continue
 		}
+		if offer.dueAt == 0 && transfer.isPrefetch() {
+			offer.dueAt = schedule.now
+		}
 		offer.dueAt = cmp.Or(offer.dueAt, schedule.now+minPeerOfferDelay)
 		if unansweredCount++; unansweredCount <= maxPeerOfferCount && schedule.isDue(offer.dueAt) {
 			p.due = append(p.due, transfer)

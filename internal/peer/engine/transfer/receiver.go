@@ -22,6 +22,9 @@ type Receiver struct {
 	// senderWaitReason is the backpressure that the sender has declared since its last new segment.
 	senderWaitReason wire.Reason
 	health           healthTracker
+	// observeChunk is set by SetChunkObserver, and expectsPrefetches by ExpectPrefetches.
+	observeChunk      ChunkObserver
+	expectsPrefetches bool
 	// changed is true if an event since the last pass may have created work.
 	changed bool
 }
@@ -147,7 +150,9 @@ func (r *Receiver) completeChunk(transfer *incoming, chunk *partialChunk) {
 	r.unstoredSize += chunk.layout.nominalSize
 	transfer.unstored = append(transfer.unstored, chunk.Chunk)
 	transfer.complete = transfer.complete.Add(chunk.Index, chunk.Index+1)
-	r.changed = true
+	if r.changed = true; r.observeChunk != nil && !transfer.isProvisional() {
+		r.observeChunk(transfer.record, chunk.Chunk)
+	}
 }
 
 func (r *Receiver) discardPartials(transfer *incoming) {
@@ -202,12 +207,12 @@ func (r *Receiver) planWork(schedule *schedule) {
 			r.queueInventory(transfer.id)
 		}
 		if transfer.needsSegments() {
-			needsSegments = needsSegments || !transfer.isBackground()
+			needsSegments = needsSegments || !r.isQuiet(transfer)
 			activeCount++
 		} else if transfer.stage == stageClosed && transfer.isRunning() {
 			activeCount++
 		}
-		if transfer.isBackground() {
+		if r.isQuiet(transfer) {
 			continue
 		}
 		waitReason = cmp.Or(waitReason, transfer.getWaitReason())

@@ -145,7 +145,8 @@ func (s *Sender) removeSaved(id wire.TransferID, saved wire.Ranges) {
 // rewindTransfer frees the transfer's chunks. It continues from its next inventory.
 func (s *Sender) rewindTransfer(transfer *outgoing) {
 	if transfer.inventoryStatus != inventoryUnknown {
-		transfer.inventoryStatus, transfer.unread, transfer.claimed = inventoryUnknown, nil, nil
+		transfer.inventoryStatus, transfer.claimed = inventoryUnknown, nil
+		transfer.replaceUnread(nil)
 		s.removeChunks(func(chunk *outgoingChunk) bool { return chunk.transfer == transfer })
 	}
 }
@@ -188,10 +189,10 @@ func (s *Sender) planWork(schedule *schedule, rate wire.Bitrate) {
 		if transfer.planRelease(schedule); transfer.isSuspended {
 			continue
 		}
-		if transfer.record == nil || transfer.failure != "" && !transfer.isTerminal() {
+		if transfer.awaitsRegistry() {
 			waitReason = wire.Reason_REGISTRY_UNAVAILABLE
 		}
-		awaitsCompletion = awaitsCompletion || !transfer.paused && !transfer.isTerminal()
+		awaitsCompletion = awaitsCompletion || !transfer.paused && !transfer.isTerminal() && !transfer.isPrefetch()
 		if transfer.isCompletionOverdue(schedule, len(s.buffer) == 0) && len(s.queries) < maxActiveCount {
 			// The next inventory decides about every chunk that is not saved.
 			transfer.claimed = transfer.claimed.Subtract(transfer.claimed.Subtract(transfer.record.GetSaved()))
