@@ -109,7 +109,7 @@ func (p *Plane) SetEpoch(now time.Duration, epoch wire.Epoch) {
 	p.feedback.isEpochShared = false
 	p.feedback.epochChangedAt = now
 	p.routes.MarkPayloadsLost(route.Segments)
-	if best := p.routes.GetBest(); best != nil && (best.IsFailingOver(now) || best.IsOverdue() && p.routes.IsFading(now)) {
+	if best := p.routes.GetBest(); best != nil && (best.IsFailingOver(now) || best.HasLateReports(now) && p.routes.IsFading(now)) {
 		// The other peer has waited for this one only as long as the link took before it failed or paused, and rejects what is in flight.
 		p.routes.MarkPayloadsLost(route.Urgent)
 	}

@@ -81,20 +81,57 @@ func TestThumbnailMovesWhileOnlyTheDownlinkPauses(t *testing.T) {
 	}, nil, metrics{"gap-s": 1})
 }
 
+// startCallWithQueuedReports returns a call on a fading link whose reports take 1.5 s longer than before.
+func startCallWithQueuedReports(s *simulation) *session {
+	s.minBitrate = 80 * kbps
+	used := s.newUplink(buildLink(2*mbps, 80*ms, 0))
+	used.up.ChangeProperties(func(p *properties) { p.QueueBytes = 200_000 })
+	injectPauses(s, used)
+	session := s.newSession(used)
+	session.startCamera()
+	s.RunFor(20 * time.Second)
+	for range 15 {
+		used.down.ChangeProperties(func(p *properties) { p.Delay += 100 * ms })
+		s.RunFor(200 * ms)
+	}
+	return session
+}
+
 func TestVideoKeepsMovingWhileOnlyItsReportsQueueOnAFadingLink(t *testing.T) {
 	requireBounds(t, func(s *simulation) metrics {
-		s.minBitrate = 80 * kbps
-		used := s.newUplink(buildLink(2*mbps, 80*ms, 0))
-		used.up.ChangeProperties(func(p *properties) { p.QueueBytes = 200_000 })
-		injectPauses(s, used)
-		camera := s.newSession(used).startCamera()
-		s.RunFor(20 * time.Second)
-		for range 15 {
-			used.down.ChangeProperties(func(p *properties) { p.Delay += 100 * ms })
-			s.RunFor(200 * ms)
-		}
+		camera := startCallWithQueuedReports(s).camera
 		start := s.Now()
 		s.RunFor(4 * time.Second)
 		return metrics{"%fresh": camera.summarizeSince(start).freshPercent}
 	}, metrics{"%fresh": 50}, nil)
+}
+
+// Frames of one packet show no gap inside a burst.
+func TestLinkThatHasHeldPacketsFadesForACallWithSmallFrames(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.minBitrate, s.maxBitrate = 80*kbps, 100*kbps
+	used := s.newUplink(properties{Rate: 4 * mbps, QueueBytes: 200_000, Delay: 30 * ms})
+	session := s.newSession(used)
+	session.startCamera()
+	s.RunFor(10 * time.Second)
+	require.False(t, session.field.getDelivery().IsFading)
+	used.down.ChangeProperties(func(p *properties) { p.Rate = 0 })
+	s.RunFor(time.Second)
+	used.down.ChangeProperties(func(p *properties) { p.Rate = 4 * mbps })
+	s.RunFor(time.Second)
+	require.True(t, session.field.getDelivery().IsFading)
+}
+
+// Only a report would show that the expert has rejected the frames of the old epoch.
+func TestLateEpochResendsFramesWhileReportsQueueOnAFadingLink(t *testing.T) {
+	requireBounds(t, func(s *simulation) metrics {
+		session := startCallWithQueuedReports(s)
+		s.RunFor(2 * time.Second)
+		start, epoch := s.Now(), session.field.epoch+1
+		session.expert.adoptEpoch(epoch)
+		s.RunFor(200 * ms)
+		session.field.adoptEpoch(epoch)
+		s.RunFor(3 * time.Second)
+		return metrics{"gap-s": session.camera.summarizeSince(start).longestGap.Seconds()}
+	}, nil, metrics{"gap-s": 1})
 }

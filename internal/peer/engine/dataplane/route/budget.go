@@ -92,7 +92,7 @@ func (t *Table) updateBudget(now time.Duration, uplink *uplink) {
 
 // IsScarce reports whether the uplink of the best route is slow, and not only in a fade.
 func (t *Table) IsScarce(now time.Duration) bool {
-	return t.best != nil && (t.best.hasSlowLink() || t.best.IsNarrow(now)) && !t.best.uplink.wasIntermittent
+	return t.best != nil && (t.best.hasSlowLink() || t.best.IsNarrow(now)) && !t.best.uplink.hasFaded
 }
 
 // getBudgetTime returns when the budget allows the next probe of r. Each spare route over UDP gets an equal share. The

@@ -33,13 +33,15 @@ const (
 	// Late reports that are at most maxLateReportGap apart, and show less than maxClearedQueue, have waited in their own direction.
 	maxLateReportGap = 600 * time.Millisecond
 	maxClearedQueue  = 300 * time.Millisecond
+	// maxReportAge exceeds the interval of the reports of a working link.
+	maxReportAge = 200 * time.Millisecond
 )
 
-// IsFading reports whether the link of the best route delivers irregularly, or has done so and still holds packets
-// at times. The expert sends few bursts that would show the former, so a held packet suffices there.
+// IsFading reports whether the link of the best route has worked, and delivers irregularly or holds packets
+// at times. The expert sends too little to see it work, so that condition does not apply there.
 func (t *Table) IsFading(now time.Duration) bool {
 	return t.best != nil && slices.ContainsFunc(t.routes, func(route *Route) bool {
-		mayFade := route.uplink.wasIntermittent || t.config.Role == wire.Role_EXPERT
+		mayFade := route.uplink.hasFaded || t.config.Role == wire.Role_EXPERT
 		return mayFade && route.sharesUplinks(t.best) && (route.Estimator.IsIntermittent() || route.hasHeldPacket(now))
 	})
 }
@@ -57,6 +59,11 @@ func (r *Route) HasJustPaused(now time.Duration) bool {
 // IsDelivering reports whether reports keep arriving, however late, and show only a short queue.
 func (r *Route) IsDelivering(now time.Duration) bool {
 	return now-r.answeredAt < maxLateReportGap && r.Estimator.GetStandingQueue() < maxClearedQueue
+}
+
+// HasLateReports reports whether a report is overdue, or the newest one has waited in the queue of its own direction.
+func (r *Route) HasLateReports(now time.Duration) bool {
+	return r.IsOverdue() || r.GetUnreportedTime(now) > maxReportAge
 }
 
 // GetFlightAge returns by how much the age of the oldest unreported packet exceeds the least round trip.
@@ -86,8 +93,9 @@ func (r *Route) observeFade(now time.Duration) {
 	estimator := r.Estimator
 	// A link that is slow, or has just become so for good, seems irregular too.
 	isWorking := estimator.GetCapacity() >= 2*throttledRate && estimator.GetQueueDelay() < jitterTime
-	if estimator.IsIntermittent() && isWorking && r.uplink.trial.deliveredTime >= throttlingTimeout {
-		r.uplink.wasIntermittent = true
+	// The few packets of a call that shares its link rarely show the gaps in a burst, but a held one shows a pause.
+	if (estimator.IsIntermittent() || r.hasHeldPacket(now)) && isWorking && r.uplink.trial.deliveredTime >= throttlingTimeout {
+		r.uplink.hasFaded = true
 	}
 	if estimator.IsIntermittent() && estimator.GetStandingQueue() >= overdueTimeout &&
 		estimator.GetCapacity() < r.fade.getRate(now) {

@@ -22,8 +22,8 @@ type uplink struct {
 	cost, rankedCost wire.UplinkCost
 	loss             bandwidth.LossCounter
 	arrivals         peakRateMeter
-	// wasIntermittent is true once a route has delivered irregularly. The small packets of a deep fade no longer show that.
-	wasIntermittent bool
+	// hasFaded is true once a route has worked and delivered irregularly or held a packet. The small packets of a deep fade no longer show that.
+	hasFaded bool
 	// A route that opens before lastingUntil starts at lastingRate.
 	lastingRate  float64
 	lastingUntil time.Duration
