@@ -101,6 +101,10 @@ func (e *Estimator) raiseLimit(elapsed time.Duration, isUncongested bool) {
 	if e.spacing.isShared() {
 		maxGrowth = headroom * e.depth.scale * e.depth.scale
 	}
+	if e.limit < e.demand.EssentialRate && !e.isLongRoute() {
+		// At one factor for all flows, a call that skips frames would never regain its share from the faster ones.
+		maxGrowth = max(maxGrowth, 1/tuned.yieldGain-1)
+	}
 	growth = min(growth, max(maxGrowth, tuned.baseGrowth))
 	if e.state == compete {
 		growth = max(growth, 1/tuned.yieldGain-1)

@@ -40,8 +40,9 @@ func (e *Estimator) enterCrowding(now time.Duration) {
 	hasSmallShare := (e.spacing.isShared() || e.sizeBias.hasOverflowed(now)) &&
 		rate < min(e.getMaxCrowdedRate(now), min(e.GetLinkRate(), linkRate)/e.getCrowdedFlowCount())
 	// Calls that compete with each other by mistake overflow a short queue.
-	hasCompetitor := e.state == compete || now < c.refutedUntil ||
-		now < e.competition.recentUntil && (e.competition.isDeep || !e.isLossy())
+	hadCompetitor := now < c.refutedUntil || now < e.competition.recentUntil && (e.competition.isDeep || !e.isLossy())
+	isCollapsing := e.sizeBias.hasOverflowed(now) && e.GetLossRatio(0) > crowded.collapseLossRatio
+	hasCompetitor := e.state == compete || hadCompetitor && !isCollapsing
 	if !c.isActive && isLinkKnown && hasSmallShare && !hasCompetitor && e.canGainFromCrowding(now) {
 		c.isActive, c.probe = true, queueProbe{followsDrain: true}
 		e.drain.startedAt = now
@@ -106,7 +107,8 @@ func (e *Estimator) trackCrowding(now, elapsed time.Duration) {
 		c.isActive, c.drainRoundCount, c.refutedUntil = false, 0, now+tuned.recoveryTime/4
 	}
 	hasLargeShare := min(c.meanRate, e.limit)*e.getCrowdedFlowCount()*tuned.sharedRatio > e.spacing.backlogged.getLinkRate()
-	if now-c.congestedAt > tuned.memoryTime+e.getTestTime() || hasLargeShare || !e.allowsCrowding() {
+	mayBePoliced := !e.isLongRoute() && e.sizeBias.hasOverflowedSince(now-crowded.overflowMemoryTime)
+	if now-c.congestedAt > tuned.memoryTime+e.getTestTime() && !mayBePoliced || hasLargeShare || !e.allowsCrowding() {
 		c.isActive = false
 	}
 }
@@ -209,12 +211,13 @@ func (e *Estimator) yieldToSharedOverflow(now time.Duration, excess float64) {
 	if excess == 0 {
 		return
 	}
+	gain := crowded.overflowGain
 	if !e.isLongRoute() {
-		excess = min(excess, crowded.maxExcess)
+		excess, gain = min(excess, crowded.maxExcess), crowded.shortRouteOverflowGain
 	}
 	if e.enterCrowding(now); e.crowding.isActive {
 		keptRate := min(e.limit, e.getEssentialRate())
-		limit := keptRate + (e.limit-keptRate)*math.Pow(crowded.overflowGain, excess)
+		limit := keptRate + (e.limit-keptRate)*math.Pow(gain, excess)
 		e.setLimit(max(limit, min(e.limit, e.crowding.meanRate*tuned.sharedRatio)))
 	}
 }

@@ -32,6 +32,8 @@ type crowdingParameters struct {
 	drainShare, maxDrainRoundCount, maxFlowCount float64
 	// Above lossyRatio, a queue probably overflows. From half of that, each lost share adds lossGain times the queue to it.
 	lossyRatio, lossGain float64
+	// A flow that responds to loss causes no shared overflow of collapseLossRatio, so an earlier sign of one no longer counts.
+	collapseLossRatio float64
 
 	// The link is overloaded above a queue of overloadQueue and overloadLoopShare of the loop delay, or while overflows
 	// drop overloadLossRatio. Otherwise restoredShare of the essential rate returns in each loop delay.
@@ -50,6 +52,10 @@ type crowdingParameters struct {
 	// On a short route, one report counts for at most maxExcess, because a loss gives a slow call, whose packets differ
 	// most in size, the most evidence. Behind a policer the limit also grows by additiveGrowth in each loop delay.
 	maxExcess, additiveGrowth float64
+	// There, shortRouteOverflowGain replaces overflowGain, because the rate regrows sooner.
+	shortRouteOverflowGain float64
+	// Such a link stays crowded for overflowMemoryTime after an overflow, because one call may miss those of a policer for many seconds.
+	overflowMemoryTime time.Duration
 }
 
 var crowded = crowdingParameters{
@@ -78,6 +84,7 @@ var crowded = crowdingParameters{
 	maxFlowCount:         26,
 	lossyRatio:           0.04,
 	lossGain:             30,
+	collapseLossRatio:    0.06,
 
 	overloadQueue:     100 * time.Millisecond,
 	overloadLoopShare: 0.15,
@@ -93,4 +100,7 @@ var crowded = crowdingParameters{
 	overflowGrowthScale: 0.3,
 	maxExcess:           0.3,
 	additiveGrowth:      4000,
+
+	shortRouteOverflowGain: 0.4,
+	overflowMemoryTime:     30 * time.Second,
 }

@@ -94,9 +94,9 @@ func (e *Estimator) Restart(keptShare float64) {
 }
 
 // LowerStartRate reports whether rate is below the usual start rate. It then
-// lowers the limit to rate, unless the route has measured its share of a crowded link.
+// lowers the limit to rate, unless that is the share of a crowded link which the route has measured since its last restart.
 func (e *Estimator) LowerStartRate(rate float64) (isLower bool) {
-	if isLower = rate < tuned.startRate; isLower && !e.crowding.isActive {
+	if isLower = rate < tuned.startRate; isLower && (!e.crowding.isActive || e.state == startup) {
 		e.setLimit(min(e.limit, rate))
 		e.resetMeters()
 	}
