@@ -136,18 +136,36 @@ func (s *session) selectLegUpdate() *registry.Command {
 	return &registry.Command{ChangeCall: &registry.CallChange{CallId: s.state.CallId, UpdateLegs: true}}
 }
 
-// isSpareLeg reports whether the session is a leg to an SFU that no picture waits for: a standby
-// leg that has never joined, or either of a participant's two while the other carries the call.
+// isSpareLeg reports whether the session is a leg to an SFU that no picture waits for.
 func (s *session) isSpareLeg() bool {
-	for _, participant := range s.shard.registry.GetCall(s.state.CallId).GetParticipants() {
+	call := s.shard.registry.GetCall(s.state.CallId)
+	for _, participant := range call.GetParticipants() {
 		switch s.state.Id {
 		case participant.SessionId:
-			return s.shard.isHealthy(participant.StandbySessionId)
+			return participant.IsPresent() && s.staysOnStandby(call)
 		case participant.StandbySessionId:
 			return s.state.Grant.Epoch == 0 || s.shard.isHealthy(participant.SessionId)
 		}
 	}
 	return false
+}
+
+// staysOnStandby reports whether the standby legs carry call for everybody, and will until after the
+// session's rejoin. The technician returns to the primary SFU at most 15 s after their own rejoin.
+func (s *session) staysOnStandby(call *registry.Call) bool {
+	for _, participant := range call.Participants {
+		primary := s.shard.sessions[participant.SessionId]
+		mayReturn := participant.Role.SendsVideo() && primary != s && !primary.hasQueuedAttempt()
+		if participant.IsPresent() && (mayReturn || !s.shard.isHealthy(participant.StandbySessionId)) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasQueuedAttempt is false if s is nil.
+func (s *session) hasQueuedAttempt() bool {
+	return s != nil && s.admissionEntry != nil && s.admissionEntry.request.isAttempt()
 }
 
 func (s *shard) isHealthy(sessionID string) bool {

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,25 +14,33 @@ import (
 	"github.com/galewright/galewright/internal/wire/token"
 )
 
-// fakeLeg is the two ends of a technician's leg.
-type fakeLeg struct{ device, sfu *fakePeer }
-
-// createCall returns the IDs of a call with a technician, and of their primary leg.
-func (f *fixture) createCall() (callID, primaryID string) {
-	callID, primaryID = f.newSessionID(), f.newSessionID()
-	f.leaders[1].AssignSFU(&registry.CallChange{CallId: callID, Create: &registry.Call{
-		Topology: registry.Topology_TOPOLOGY_SFU, ShardCount: shardCount,
-		Participants: []*registry.CallParticipant{{Id: "ana", Name: "Ana", Role: wire.Role_FIELD, SessionId: primaryID}},
-	}})
-	f.runTasks()
-	return callID, primaryID
+// fakeLeg is the two ends of a leg.
+type fakeLeg struct {
+	fixture     *fixture
+	device, sfu *fakePeer
 }
 
-// connectLeg opens the leg sessionID of the participant whose primary leg is primaryID, and asks to join.
-func (f *fixture) connectLeg(primaryID, sessionID string) fakeLeg {
-	connectEnd := func(claims token.Claims, hello *wire.Hello) *fakePeer {
+func (f *fixture) changeCall(callID string, change *registry.CallChange) {
+	change.CallId = callID
+	f.leaders[1].AssignSFU(change)
+	f.runTasks()
+}
+
+// createCall returns a call with a technician and an expert.
+func (f *fixture) createCall() *registry.Call {
+	call := &registry.Call{Id: f.newSessionID(), Topology: registry.Topology_TOPOLOGY_SFU, ShardCount: shardCount}
+	for _, role := range roles {
+		call.Participants = append(call.Participants, &registry.CallParticipant{Id: role.String(), Role: role, SessionId: f.newSessionID()})
+	}
+	f.changeCall(call.Id, &registry.CallChange{Create: call})
+	return call
+}
+
+// connectLeg opens the leg sessionID of participant, and asks to join.
+func (f *fixture) connectLeg(participant *registry.CallParticipant, sessionID string) fakeLeg {
+	connectEnd := func(role wire.Role, claims token.Claims, hello *wire.Hello) *fakePeer {
 		var err error
-		claims.IssuedAt, claims.ExpiresAt = f.GetWallTime(), f.GetWallTime().Add(time.Hour)
+		claims.Role, claims.IssuedAt, claims.ExpiresAt = token.Role(strings.ToLower(role.String())), f.GetWallTime(), f.GetWallTime().Add(time.Hour)
 		hello.Token, err = f.keys.SignClaims(claims)
 		require.NoError(f.t, err)
 		hello.ProtocolVersion, hello.Instance = wire.ProtocolVersion, registrytest.NewInstance(uint64(len(f.peers)+1))
@@ -41,13 +50,17 @@ func (f *fixture) connectLeg(primaryID, sessionID string) fakeLeg {
 		return end
 	}
 	hello := &wire.Hello{}
-	if sessionID != primaryID {
+	if sessionID != participant.SessionId {
 		hello.LegSessionId, hello.SessionKnown = sessionID, true
 	}
 	return fakeLeg{
-		connectEnd(token.Claims{SessionID: primaryID, Role: token.RoleField}, hello),
-		connectEnd(token.Claims{SessionID: sessionID, Role: token.RoleExpert, Subject: registry.SFUSubject}, &wire.Hello{}),
+		f, connectEnd(participant.Role, token.Claims{SessionID: participant.SessionId}, hello),
+		connectEnd(participant.Role.Other(), token.Claims{SessionID: sessionID, Subject: registry.SFUSubject}, &wire.Hello{}),
 	}
+}
+
+func (l fakeLeg) getAdmissionClass() admission.Class {
+	return l.fixture.leaders[1].replicas[sessionShard].led.sessions[l.sfu.sessionID].admissionEntry.class
 }
 
 func (l fakeLeg) sendReports(status wire.Status) {
@@ -55,64 +68,70 @@ func (l fakeLeg) sendReports(status wire.Status) {
 	l.sfu.sendReport(status)
 }
 
-func (l fakeLeg) completeJoin(f *fixture) {
-	f.waitForEpoch(l.sfu, 1)
-	l.sfu.submitRequest(registrytest.NewCompletion(directPathID))
+// requestRejoin returns the class in which the leg then waits.
+func (l fakeLeg) requestRejoin() admission.Class {
+	l.sendReports(wire.Status_RECOVERING)
+	l.sfu.beginStep(wire.Step_REJOIN, 0)
+	return l.getAdmissionClass()
 }
 
-func TestLegIsAdmittedAsAStandbyWhileNoPictureWaitsForIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		isStandbyStalled bool
-		otherStatus      wire.Status
-		expected         admission.Class
-	}{
-		"the standby carries the call": {false, wire.Status_HEALTHY, admission.ClassStandby},
-		"the primary carries the call": {true, wire.Status_HEALTHY, admission.ClassStandby},
-		"the primary needs a picture":  {false, wire.Status_PAUSED, admission.ClassRecovery},
-		"the standby needs a picture":  {true, wire.Status_RECOVERING, admission.ClassRecovery},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, Policy{Admission: admission.Config{RatePerSecond: 1}})
-			led := f.leaders[1].replicas[sessionShard].led
-			callID, primaryID := f.createCall()
-			changeCall := func(change *registry.CallChange) {
-				change.CallId = callID
-				f.leaders[1].AssignSFU(change)
-				f.runTasks()
-			}
-			primary := f.connectLeg(primaryID, primaryID)
-			require.Equal(t, admission.ClassJoin, led.sessions[primaryID].admissionEntry.class)
-			primary.completeJoin(f)
-			changeCall(&registry.CallChange{AssignSfu: &registry.SFUAssignment{Sequence: 1, SfuId: "first", Incarnation: 1}})
-			changeCall(&registry.CallChange{AssignStandbySfu: &registry.SFUAssignment{Sequence: 1, SfuId: "second", Incarnation: 2}})
-			standby := f.connectLeg(primaryID, led.registry.GetCall(callID).Participants[0].StandbySessionId)
-			require.Equal(t, admission.ClassStandby, led.sessions[standby.sfu.sessionID].admissionEntry.class)
-			standby.completeJoin(f)
-
-			stalled, other := primary, standby
-			if test.isStandbyStalled {
-				stalled, other = standby, primary
-			}
-			stalled.sendReports(wire.Status_RECOVERING)
-			other.sendReports(test.otherStatus)
-			stalled.sfu.beginStep(wire.Step_REJOIN, 0)
-			require.Equal(t, test.expected, led.sessions[stalled.sfu.sessionID].admissionEntry.class)
-		})
+// joinGroupCall returns the healthy legs of a technician and of an expert, in that order. The admission budget is then spent.
+func joinGroupCall(t *testing.T) (primaries, standbys []fakeLeg) {
+	f := newFixture(t, Policy{Admission: admission.Config{RatePerSecond: 1}})
+	call := f.createCall()
+	joinLeg := func(participant *registry.CallParticipant, sessionID string, expected admission.Class) fakeLeg {
+		leg := f.connectLeg(participant, sessionID)
+		require.Equal(t, expected, leg.getAdmissionClass())
+		f.waitForEpoch(leg.sfu, 1)
+		for _, end := range []*fakePeer{leg.device, leg.sfu} {
+			end.submitRequest(registrytest.NewCompletion(directPathID))
+		}
+		leg.sendReports(wire.Status_HEALTHY)
+		return leg
 	}
+	for _, participant := range call.Participants {
+		primaries = append(primaries, joinLeg(participant, participant.SessionId, admission.ClassJoin))
+	}
+	f.changeCall(call.Id, &registry.CallChange{AssignSfu: &registry.SFUAssignment{Sequence: 1, SfuId: "first", Incarnation: 1}})
+	f.changeCall(call.Id, &registry.CallChange{AssignStandbySfu: &registry.SFUAssignment{Sequence: 1, SfuId: "second", Incarnation: 2}})
+	for _, participant := range f.leaders[1].replicas[sessionShard].led.registry.GetCall(call.Id).Participants {
+		standbys = append(standbys, joinLeg(participant, participant.StandbySessionId, admission.ClassStandby))
+	}
+	return primaries, standbys
+}
+
+func TestStandbyLegsRejoinIsARecoveryOnlyWithoutAHealthyPrimaryLeg(t *testing.T) {
+	primaries, standbys := joinGroupCall(t)
+	require.Equal(t, admission.ClassStandby, standbys[0].requestRejoin())
+	primaries[1].sendReports(wire.Status_PAUSED)
+	require.Equal(t, admission.ClassRecovery, standbys[1].requestRejoin())
+}
+
+func TestPrimaryLegsRejoinAsStandbysWhileTheCallStaysOnItsStandby(t *testing.T) {
+	primaries, _ := joinGroupCall(t)
+	require.Equal(t, admission.ClassStandby, primaries[0].requestRejoin())
+	require.Equal(t, admission.ClassStandby, primaries[1].requestRejoin())
+
+	primaries, _ = joinGroupCall(t)
+	require.Equal(t, admission.ClassRecovery, primaries[1].requestRejoin(), "the technician will return to the primary leg")
+
+	primaries, standbys := joinGroupCall(t)
+	standbys[1].sendReports(wire.Status_RECOVERING)
+	require.Equal(t, admission.ClassRecovery, primaries[0].requestRejoin(), "an expert has no picture on the standby leg")
 }
 
 func TestCallIsNearItsTechniciansGatewayUntilTheyHaveMeasured(t *testing.T) {
 	f, _ := newRegionalFixture(t)
-	callID, primaryID := f.createCall()
-	require.Nil(t, f.leaders[1].LocateCall(callID))
-	leg := f.connectLeg(primaryID, primaryID)
+	call := f.createCall()
+	require.Nil(t, f.leaders[1].LocateCall(call.Id))
+	leg := f.connectLeg(call.Participants[0], call.Participants[0].SessionId)
 	var regions []string
-	for _, entry := range f.leaders[1].LocateCall(callID).GetRoundTrips() {
+	for _, entry := range f.leaders[1].LocateCall(call.Id).GetRoundTrips() {
 		regions = append(regions, entry.Region)
 	}
 	require.Equal(t, []string{"b", "c", "a"}, regions)
 
 	measured := newLocation(15, 185, 225)
 	leg.device.sendMessage(&wire.ClientMessage{Location: measured})
-	require.True(t, measured.EqualVT(f.leaders[1].LocateCall(callID)))
+	require.True(t, measured.EqualVT(f.leaders[1].LocateCall(call.Id)))
 }
