@@ -22,10 +22,7 @@ type leadership struct {
 	// submittedAt is the running time of the newest batch.
 	submittedAt time.Duration
 
-	// activeReads share one ReadIndex round. Later reads need a later round.
-	queuedReads, activeReads []func(error)
-	// readIndex is the confirmed index of activeReads, or zero before confirmation.
-	readIndex uint64
+	reads readQueue
 
 	// isIsolated is set while no majority is heard. The leader then announces that and
 	// is otherwise silent, so that its followers replace it as they do a stalled one.
@@ -68,10 +65,10 @@ func (c *Core) ReadIndex(shard ShardID, done func(error)) error {
 	if l == nil {
 		return ErrNotLeader
 	}
-	if len(l.queuedReads) >= maxQueuedReads {
+	if len(l.reads.queued) >= maxQueuedReads {
 		return ErrOverloaded
 	}
-	l.queuedReads = append(l.queuedReads, done)
+	l.reads.queued = append(l.reads.queued, done)
 	l.group.replica.hasInput = true
 	return nil
 }
@@ -96,7 +93,7 @@ func (l *leadership) enqueueProposal(p proposal) error {
 // submitRequests passes queued reads and proposals to Raft.
 func (l *leadership) submitRequests() {
 	isLineageCurrent := l.recordForcedStart()
-	canRead := len(l.queuedReads) > 0 && len(l.activeReads) == 0
+	canRead := l.reads.isRoundDue(l.group.core.lastTick)
 	canPropose := isLineageCurrent && len(l.queued) > 0 && len(l.batches) < l.getBatchLimit() &&
 		(len(l.batches) < immediateBatchCount || l.submittedAt < l.group.core.now)
 	if !canRead && !canPropose {
@@ -108,8 +105,7 @@ func (l *leadership) submitRequests() {
 		return
 	}
 	if canRead {
-		l.activeReads, l.queuedReads = l.queuedReads, nil
-		node.ReadIndex(nil)
+		node.ReadIndex(l.reads.startRound(l.group.core.lastTick))
 	}
 	if canPropose && status.LeadTransferee == raft.None {
 		l.submitBatch()
@@ -142,20 +138,6 @@ func (l *leadership) takeOldestBatch() []proposal {
 	batch := l.batches[0]
 	l.batches[0], l.batches = nil, l.batches[1:]
 	return batch
-}
-
-func (l *leadership) completeReads(confirmed []raft.ReadState) {
-	if len(confirmed) > 0 {
-		l.readIndex = confirmed[0].Index
-	}
-	if l.readIndex == 0 || l.group.replica.appliedIndex < l.readIndex {
-		return
-	}
-	reads := l.activeReads
-	l.activeReads, l.readIndex = nil, 0
-	for _, done := range reads {
-		done(nil)
-	}
 }
 
 // updateLeadership begins or ends the leadership according to Raft's state.
@@ -192,9 +174,7 @@ func (g *group) endLeadership(refusal, uncertainty error) {
 		failProposals(batch, uncertainty)
 	}
 	failProposals(l.queued, refusal)
-	for _, done := range append(l.activeReads, l.queuedReads...) {
-		done(refusal)
-	}
+	l.reads.failReads(refusal)
 }
 
 func failProposals(proposals []proposal, err error) {

@@ -50,3 +50,30 @@ func TestFollowerThatMissedTheLastAppendCatchesUpWithoutAnother(t *testing.T) {
 	require.True(t, isCommitted)
 	f.requireAppliedEverywhere()
 }
+
+func TestReadDoesNotWaitForASlowEarlierRound(t *testing.T) {
+	const delay, readInterval, readCount = 400 * time.Millisecond, 300 * time.Millisecond, 10
+	f := newLoadedFixture(t, 1, 3, 1)
+	// A gradual rise causes no election.
+	for current := time.Duration(0); current <= delay; current += core.TickInterval {
+		f.GetLink = func(core.NodeID, core.NodeID) replicationsim.Link { return replicationsim.Link{Delay: current} }
+		f.RunFor(100 * time.Millisecond)
+	}
+	leader := f.FindLeader(0)
+	var durations []time.Duration
+	for range readCount {
+		startedAt := f.Now()
+		leader.Execute(func() {
+			require.NoError(t, leader.Core.ReadIndex(0, func(err error) {
+				require.NoError(t, err)
+				durations = append(durations, f.Now()-startedAt)
+			}))
+		})
+		f.RunFor(readInterval)
+	}
+	f.RunFor(2 * delay)
+	require.Len(t, durations, readCount)
+	for _, duration := range durations {
+		require.InDelta(t, (2 * delay).Seconds(), duration.Seconds(), 0.05)
+	}
+}

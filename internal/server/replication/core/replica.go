@@ -90,7 +90,7 @@ func (r *replica) tick(isHeartbeat bool) {
 		return
 	}
 	l := r.group.leadership
-	r.hasInput = r.hasInput || l != nil && len(l.queued) > 0
+	r.hasInput = r.hasInput || l != nil && (len(l.queued) > 0 || l.reads.isRoundDue(r.group.core.lastTick))
 	if l != nil && l.updateIsolation() {
 		isHeartbeat = true
 		r.group.core.recordLatePacket()
@@ -217,7 +217,7 @@ func (r *replica) processReady(ready raft.Ready) error {
 	}
 	r.group.updateLeadership()
 	if l := r.group.leadership; l != nil {
-		l.completeReads(ready.ReadStates)
+		l.reads.completeReads(ready.ReadStates, r.appliedIndex)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/wire"
 )
 
 var (
@@ -301,4 +302,33 @@ func (c *admissionCluster) injectFault() {
 			c.sides |= 1 << id
 		}
 	}
+}
+
+func TestAdmissionsKeepTheirRateWhileConfirmationsTakeMostOfALease(t *testing.T) {
+	t.Parallel()
+	const seconds = 20
+	c := newAdmissionCluster(t, 0, 100, allNodes)
+	for _, leader := range c.leaders {
+		leader.config.GetNodeDelay = func() time.Duration { return wire.MaxNodeDelay }
+	}
+	c.maxReadDelay = endorsementLease
+	c.RunFor(5 * time.Second)
+	previousCount := len(c.grantedAt)
+	c.RunFor(seconds * time.Second)
+	require.Greater(t, len(c.grantedAt)-previousCount, seconds*c.rate*9/10)
+}
+
+func TestAllShardsRenewTheirEndorsementsTogether(t *testing.T) {
+	t.Parallel()
+	c := newAdmissionCluster(t, 0, 100, allNodes)
+	c.Nodes[0].Crash()
+	c.RunFor(3 * time.Second)
+	shardCount := 0
+	for _, node := range c.Nodes[1:] {
+		for led := range c.leaders[node.ID].iterateLedShards {
+			shardCount++
+			require.Zero(t, led.endorsement.renewAt.UnixNano()%int64(endorsementRenewalInterval))
+		}
+	}
+	require.Equal(t, clusterShardCount, shardCount)
 }

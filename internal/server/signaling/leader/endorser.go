@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewright/galewright/internal/platform/wakeup"
 	"github.com/galewright/galewright/internal/server/registry"
 	"github.com/galewright/galewright/internal/server/replication/core"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
@@ -18,12 +19,14 @@ const (
 	// endorsementFormat is the first registry format that records an endorsement.
 	endorsementFormat = 5
 	// endorsementLease is counted from the start of a confirmation of the endorsing leader. It outlasts an election, or
-	// two confirmations of 1.5 s, and is the time for which admissions stop with their shard.
+	// a confirmation of 2.5 s, and is the time for which admissions stop with their shard.
 	endorsementLease = 3500 * time.Millisecond
 	// endorsementMargin covers clocks whose rates differ by 1%.
 	endorsementMargin = endorsementLease / 100
 	// endorsementRenewalInterval separates a shard's confirmations: one for ten heartbeats.
 	endorsementRenewalInterval = 500 * time.Millisecond
+	// maxConfirmationCount confirmations of a shard may overlap, so that slow ones still renew its lease at that interval.
+	maxConfirmationCount = int(endorsementLease / endorsementRenewalInterval)
 	// admitterTimeout is the time without an endorsed admission leader after which a node selects another shard.
 	// An election between regions is over by then.
 	admitterTimeout = 2 * time.Second
@@ -68,9 +71,11 @@ func (h shardHistory) hasRecentLeader(now time.Time) bool { return now.Sub(h.led
 
 // shardEndorsement is the state of the leases of one led shard.
 type shardEndorsement struct {
-	// confirmedAt is the start of the newest confirmation that succeeded, and renewedAt that of any.
-	confirmedAt, renewedAt    time.Time
-	isConfirming, isProposing bool
+	// confirmedAt is the start of the newest confirmation that succeeded, and renewAt that of the next.
+	confirmedAt, renewAt time.Time
+	// confirmationCount is the number in progress.
+	confirmationCount int
+	isProposing       bool
 	// isChanging suspends the leases while another record is in the log.
 	isChanging bool
 }
@@ -182,15 +187,18 @@ func (e *endorser) measureSilence(now time.Time) time.Duration {
 func (e *endorser) maintainEndorsement(led *shard, now time.Time) {
 	e.updateRecord(led, now)
 	state := &led.endorsement
-	if e.leader.formatVersion < endorsementFormat || state.isConfirming || now.Sub(state.renewedAt) < endorsementRenewalInterval {
+	if e.leader.formatVersion < endorsementFormat || state.confirmationCount == maxConfirmationCount || now.Before(state.renewAt) {
 		return
 	}
-	state.isConfirming, state.renewedAt = true, now
+	// All shards confirm at the same times on the wall clock, so that they share their packets.
+	state.renewAt = now.Add(wakeup.GetAlignedDelay(led.config.Clock.GetWallTime(), endorsementRenewalInterval))
+	state.confirmationCount++
 	led.confirmLeadership(func(isConfirmed bool) {
-		if state.isConfirming = false; isConfirmed {
-			hadExpired := now.Sub(state.confirmedAt) >= endorsementLease
-			if state.confirmedAt = now; hadExpired {
-				e.sendLeases(led.config.Clock.Now())
+		if state.confirmationCount--; isConfirmed {
+			confirmedAt := led.config.Clock.Now()
+			wasExpiring := confirmedAt.Sub(state.confirmedAt) >= endorsementLease/2
+			if state.confirmedAt = selectLater(state.confirmedAt, now); wasExpiring {
+				e.sendLeases(confirmedAt)
 			}
 		}
 	})
