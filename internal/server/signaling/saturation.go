@@ -9,6 +9,7 @@ import (
 	"github.com/galewright/galewright/internal/server/mesh"
 	"github.com/galewright/galewright/internal/server/signaling/gateway"
 	"github.com/galewright/galewright/internal/server/signaling/nodewire"
+	"github.com/galewright/galewright/internal/server/tcp"
 )
 
 // With many nodes, nearly every urgent message costs a write of its own and every urgent command a Raft round. A node
@@ -37,6 +38,8 @@ type loadMeter struct {
 	lastProbeDelay atomic.Int64
 	// nodeDelay is the newest result of [gateway.Gateway.GetNodeDelay].
 	nodeDelay atomic.Int64
+	// isBacklogged is the newest result of [gateway.Gateway.IsBacklogged].
+	isBacklogged atomic.Bool
 	// cpu and isCPUBusy belong to gatewayCalls.
 	cpu       cputime.Meter
 	isCPUBusy bool
@@ -82,9 +85,11 @@ func (n *Node) updateSaturation(inputDelay time.Duration) {
 	}
 	isSaturated := n.gateway.RecordLoad(gateway.Load{InputDelay: inputDelay, IsCPUBusy: m.isCPUBusy})
 	m.nodeDelay.Store(int64(n.gateway.GetNodeDelay()))
+	m.isBacklogged.Store(n.gateway.IsBacklogged())
 	n.replication.SetLoaded(n.gateway.IsLoaded())
 	n.mesh.SetLoaded(n.gateway.IsLoaded() || n.gateway.MayBeStarved())
-	if !n.startup.isOver() && (!n.gateway.MayBeStarved() || knowsMostLeaders(n.replication.GetStatus())) {
+	if !n.startup.isOver() &&
+		isReadyForPeers(n.replication.GetStatus(), n.gateway.MayBeStarved(), tcp.CountBacklog(n.config.ClientListener)) {
 		n.startup.end()
 	}
 	if n.isSaturated.Swap(isSaturated) == isSaturated {
@@ -96,6 +101,9 @@ func (n *Node) updateSaturation(inputDelay time.Duration) {
 		n.mesh.SetSchedule(normalSchedule)
 	}
 }
+
+// IsShortOfCPU reports whether the node's input has recently waited for a CPU.
+func (n *Node) IsShortOfCPU() bool { return n.load.getNodeDelay() > 0 || n.load.isBacklogged.Load() }
 
 func (n *Node) handleFormat(version uint32) {
 	n.leader.HandleFormat(version)

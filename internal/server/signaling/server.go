@@ -28,6 +28,7 @@ func (n *Node) servePeers() {
 		Path:               wire.SocketPath,
 		Subprotocol:        wire.Subprotocol,
 		DeferrableProtocol: wire.DeferrableProtocol,
+		IsBacklogged:       n.load.isBacklogged.Load,
 		StartedAt:          time.Now(),
 		Documents:          map[string]func(*http.Request) []byte{wire.EndpointsPath: n.encodeEndpoints},
 		Subtree:            wsloop.Subtree{Path: files.ParticipantPath, Handler: n.files.NewParticipantHandler()},

@@ -10,6 +10,9 @@ import (
 // maxStartupDuration is a peer's dial timeout. A starved node that lacks a majority serves its peers after that.
 const maxStartupDuration = 6 * time.Second
 
+// minLongBacklogCount handshakes take longer than a step of an election.
+const minLongBacklogCount = 16
+
 // startupPhase keeps the peers' connections in the kernel's backlog while a starved node elects its first
 // leaders. No peer could be served yet, and their handshakes would delay each step of the elections.
 type startupPhase struct {
@@ -26,12 +29,17 @@ func (p startupPhase) isOver() bool { return p.ctx.Err() != nil }
 
 func (p startupPhase) waitUntilOver() { <-p.ctx.Done() }
 
-func knowsMostLeaders(status replication.Status) bool {
-	count := 0
+// isReadyForPeers reports whether the phase may end while backlogCount connections wait. A node that idles between
+// the steps of an election seems to have spare CPU, so a long backlog waits for the last leader even then.
+func isReadyForPeers(status replication.Status, mayBeStarved bool, backlogCount int) bool {
+	leaderCount := 0
 	for _, shard := range status.Shards {
 		if shard.Leader != 0 {
-			count++
+			leaderCount++
 		}
 	}
-	return 2*count > len(status.Shards)
+	if backlogCount >= minLongBacklogCount {
+		return leaderCount == len(status.Shards)
+	}
+	return !mayBeStarved || 2*leaderCount > len(status.Shards)
 }

@@ -89,14 +89,15 @@ func PeekInput(conn net.Conn, buffer []byte) []byte {
 	return buffer[:max(length, 0)]
 }
 
-// HasBacklog reports whether a connection is known to wait for the Accept of listener.
-func HasBacklog(listener net.Listener) (hasBacklog bool) {
+// CountBacklog returns the number of connections that are known to wait for the Accept of listener.
+func CountBacklog(listener net.Listener) (count int) {
 	controlSocket(listener, func(descriptor int) {
 		// For a listening socket, Unacked is the length of the accept queue.
-		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		hasBacklog = err == nil && info.Unacked > 0
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count = int(info.Unacked)
+		}
 	})
-	return hasBacklog
+	return count
 }
 
 // controlSocket does nothing if socket is wrapped, or closed, which its next call reports.

@@ -10,8 +10,8 @@ func UseRawCalls(conn net.Conn) net.Conn { return conn }
 // PeekInput returns nil.
 func PeekInput(net.Conn, []byte) []byte { return nil }
 
-// HasBacklog returns false.
-func HasBacklog(net.Listener) bool { return false }
+// CountBacklog returns 0, since the length of the accept queue is unknown here.
+func CountBacklog(net.Listener) int { return 0 }
 
 // InspectInput returns the zero value.
 func InspectInput(net.Conn) InputState { return InputState{} }

@@ -13,6 +13,10 @@ import (
 const (
 	// maxDeferral is the wait after which a deferred connection precedes the backlog, so that no flood starves it.
 	maxDeferral = 8 * time.Second
+	// minHeldCount deferred connections are worth holding while the process has a backlog of other work.
+	minHeldCount = 16
+	// holdInterval separates the checks for new connections meanwhile.
+	holdInterval = 10 * time.Millisecond
 	// peekSize covers the ALPN extension of Go's ClientHello, which precedes the key shares.
 	peekSize = 1 << 10
 )
@@ -22,6 +26,8 @@ const (
 type deferringListener struct {
 	net.Listener
 	protocol []byte
+	// isBacklogged is [ServerConfig.IsBacklogged].
+	isBacklogged func() bool
 	// connections has a unit for each element of deferred.
 	connections *semaphore.Weighted
 	// deferred is in order of arrival. It and peekBuffer belong to the caller of Accept.
@@ -36,7 +42,7 @@ type deferredConn struct {
 
 // acceptConnection also reports whether the client of conn expects a long wait.
 func (l *deferringListener) acceptConnection() (conn net.Conn, isDeferrable bool, err error) {
-	for len(l.deferred) == 0 || time.Since(l.deferred[0].deferredAt) < maxDeferral && l.hasFreeUnit() && tcp.HasBacklog(l.Listener) {
+	for len(l.deferred) == 0 || l.waitForBacklog() {
 		if conn, err = l.Accept(); err != nil {
 			return nil, false, err
 		}
@@ -47,6 +53,20 @@ func (l *deferringListener) acceptConnection() (conn net.Conn, isDeferrable bool
 		l.deferred = append(l.deferred, deferredConn{conn, time.Now()})
 	}
 	return l.takeOldest(), true, nil
+}
+
+// waitForBacklog returns true if a connection of the kernel's backlog is next, and false if the oldest deferred one is.
+func (l *deferringListener) waitForBacklog() bool {
+	for time.Since(l.deferred[0].deferredAt) < maxDeferral && l.hasFreeUnit() {
+		if tcp.CountBacklog(l.Listener) > 0 {
+			return true
+		}
+		if len(l.deferred) < minHeldCount || l.isBacklogged == nil || !l.isBacklogged() {
+			break
+		}
+		time.Sleep(holdInterval)
+	}
+	return false
 }
 
 // hasFreeUnit reports whether limitedListener can accept again. Otherwise deferred would keep its units until a socket closes.

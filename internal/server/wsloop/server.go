@@ -42,6 +42,8 @@ type ServerConfig struct {
 	Subprotocol string
 	// DeferrableProtocol, if not empty, is the ALPN protocol whose clients may wait for all other handshakes.
 	DeferrableProtocol string
+	// IsBacklogged, if set, reports whether other work of the process waits for a CPU. Those clients then wait for that too.
+	IsBacklogged func() bool
 	// StartedAt, if set, is when the server became able to serve. A hello does not grow stale before that.
 	StartedAt time.Time
 	// Documents maps further URL paths to functions that return public JSON.
@@ -73,7 +75,10 @@ func (g *Group) Serve(ctx context.Context, config ServerConfig) {
 		connections: semaphore.NewWeighted(int64(config.MaxConnectionCount)),
 	}
 	if config.TLS != nil {
-		backlog := &deferringListener{Listener: config.Listener, protocol: []byte(config.DeferrableProtocol), connections: s.connections}
+		backlog := &deferringListener{
+			Listener: config.Listener, protocol: []byte(config.DeferrableProtocol), connections: s.connections,
+			isBacklogged: func() bool { return ctx.Err() == nil && config.IsBacklogged != nil && config.IsBacklogged() },
+		}
 		defer backlog.closeDeferred()
 		config.Listener = &throttledListener{deferringListener: backlog, ctx: ctx, threads: newKeyExchangeThreads(), startedAt: config.StartedAt}
 	}

@@ -147,3 +147,25 @@ func waitUntilAcknowledged(t *testing.T, conn net.Conn) {
 		return isAcknowledged
 	}, time.Minute, time.Millisecond)
 }
+
+func TestDeferredConnectionsWaitForOtherWorkButNotForNewConnections(t *testing.T) {
+	backlog := &deferringListener{Listener: testsupport.Listen(t), connections: semaphore.NewWeighted(1)}
+	for range minHeldCount {
+		backlog.deferred = append(backlog.deferred, deferredConn{deferredAt: time.Now().Add(time.Hour)})
+	}
+	checkCount := 0
+	backlog.isBacklogged = func() bool { checkCount++; return checkCount < 3 }
+	require.False(t, backlog.waitForBacklog())
+	require.Equal(t, 3, checkCount)
+
+	backlog.isBacklogged = func() bool {
+		conn, err := net.Dial("tcp", backlog.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return true
+	}
+	require.True(t, backlog.waitForBacklog())
+
+	backlog.deferred[0].deferredAt = time.Time{}
+	require.False(t, backlog.waitForBacklog())
+}

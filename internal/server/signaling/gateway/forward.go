@@ -18,6 +18,9 @@ const transferIDSize = 8
 // maxEarlierWait limits the wait that a peer may claim. It stays below the age that gives a request priority.
 const maxEarlierWait = time.Hour
 
+// batchDelay is the most that the batches of gateway and leader add to a deferrable request.
+const batchDelay = 2 * nodewire.BatchInterval
+
 // retry is the schedule of a message that awaits the leader's answer. The deadline
 // is checked when a resend is due.
 type retry struct{ resendAt, deadline time.Time }
@@ -152,13 +155,16 @@ func (s *Socket) trackRequest(request *wire.Request, now time.Time) *pendingRequ
 	}
 	pending := &pendingRequest{retry: retry{deadline: now.Add(s.gateway.getReplyTimeout())}, request: request, receivedAt: now}
 	s.pending = append(s.pending, pending)
-	if !nodewire.IsDeferrable(request, len(s.gateway.sockets) >= nodewire.BusyPeerCount) {
+	if !nodewire.IsDeferrable(request, len(s.gateway.sockets) >= nodewire.BusyPeerCount || s.gateway.holdsRequests()) {
 		return pending
 	}
 	delay := s.gateway.overload.getSaveDelay(now)
-	if pending.plannedDelay = 2*nodewire.BatchInterval + delay; delay > 0 {
+	if pending.plannedDelay = batchDelay + delay; delay > 0 {
 		pending.deadline = pending.deadline.Add(delay)
 		s.scheduleResend(&pending.retry, now.Add(delay))
+		return nil
+	}
+	if s.holdRequest(pending, now) {
 		return nil
 	}
 	return pending
@@ -229,7 +235,7 @@ func (s *Socket) resendUnanswered(now time.Time) {
 			)
 			continue
 		}
-		if kept = append(kept, pending); s.isResendDue(&pending.retry, now) {
+		if kept = append(kept, pending); s.isResendDue(&pending.retry, now) && !s.holdRequest(pending, now) {
 			due = append(due, pending)
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	saturatedDelay = 20 * time.Millisecond
 	// starvedDelay is a sample from which the round trips of a TLS handshake between nodes approach their timeout.
 	starvedDelay = 50 * time.Millisecond
+	// backloggedDelay is the median from which the work of calls whose media flows waits for that of frozen calls.
+	backloggedDelay = 50 * time.Millisecond
 	// overloadedDelay is the median that batching has not cured, and from which work is shed.
 	overloadedDelay = 250 * time.Millisecond
 	// saturationHold keeps the batching from ending through its own gain.
@@ -44,6 +46,8 @@ type saturationDetector struct {
 	delays [delaySampleCount]time.Duration
 	// median is that of delays, or 0 with too few sockets.
 	median time.Duration
+	// isBacklogged is true if that of delays is at least backloggedDelay, with any number of sockets.
+	isBacklogged bool
 	// peak is the highest median, halved in each delayHalfLife since.
 	peak                   time.Duration
 	sampledAt, saturatedAt time.Time
@@ -59,6 +63,7 @@ func (d *saturationDetector) recordLoad(load Load, now time.Time, socketCount in
 	}
 	sorted := d.delays
 	slices.Sort(sorted[:])
+	d.isBacklogged = sorted[delaySampleCount/2] >= backloggedDelay
 	if d.median = sorted[delaySampleCount/2]; socketCount < minSaturatedSocketCount {
 		d.median = 0
 	}
@@ -94,6 +99,9 @@ func (g *Gateway) IsLoaded() bool {
 	return g.saturation.isSaturated() || g.GetNodeDelay() > 0 || g.overload.slowWindowCount > 0 ||
 		g.overload.getRemainingCooldown(g.config.Clock.Now()) > 0
 }
+
+// IsBacklogged reports whether the node's input is late now. Unlike IsLoaded, it ends with the backlog.
+func (g *Gateway) IsBacklogged() bool { return g.saturation.isBacklogged }
 
 // MayBeStarved is true until delaySampleCount consecutive ticks have been prompt. Unlike
 // IsLoaded it needs no socket and no history, so it also covers the start of a node.
