@@ -176,7 +176,7 @@ func (h *harness) startSignaling(spec NodeSpec, nodeTLS *tls.Config, dial tcp.Di
 		},
 	})
 	if err == nil {
-		go gctuning.TuneCollector(context.Background())
+		go gctuning.TuneCollector(context.Background(), h.signaling.IsShortOfCPU)
 		go func() {
 			<-h.signaling.Done()
 			slog.Error("the node has failed", "error", h.signaling.Err())

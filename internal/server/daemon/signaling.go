@@ -241,7 +241,7 @@ func (p *process) runSignaling(ctx context.Context) error {
 	)
 	tuningContext, stopTuning := context.WithCancel(ctx)
 	defer stopTuning()
-	go gctuning.TuneCollector(tuningContext)
+	go gctuning.TuneCollector(tuningContext, node.IsShortOfCPU)
 	p.reloadUntilStopped(
 		ctx, node.Done(), func(next *config) error { return tokenKeys.ReplaceKeys(next.credentials.tokenKeys...) },
 	)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"github.com/galewright/galewright/internal/platform/cputime"
@@ -22,6 +23,10 @@ const (
 	lightWindowCount      = 10
 	// lightGCPercent spends spare CPU on a smaller heap, and busyGCPercent is the runtime's default.
 	lightGCPercent, busyGCPercent = 50, 100
+	// starvedHeadroomBytes is the least growth of the heap between two collections of a node that is short of CPU.
+	starvedHeadroomBytes = 64 << 20
+	// minHeapBytes is the heap size below which the runtime does not scale its goal.
+	minHeapBytes = 4 << 20
 )
 
 // loadClassifier detects a light load, at which more frequent garbage collection delays no request.
@@ -54,14 +59,33 @@ func (c *loadClassifier) recordWindow(cores float64, threadCount int) (hasChange
 	return c.isLight
 }
 
-// TuneCollector keeps the heap small while the load is light, until ctx ends. It keeps an operator's GOGC.
-func TuneCollector(ctx context.Context) {
+// selectPercent returns the collector's percentage for a heap with liveBytes.
+func (c *loadClassifier) selectPercent(isShortOfCPU bool, liveBytes uint64) int {
+	switch {
+	case isShortOfCPU:
+		return max(busyGCPercent, int(100*starvedHeadroomBytes/max(liveBytes, minHeapBytes)))
+	case c.isLight:
+		return lightGCPercent
+	default:
+		return busyGCPercent
+	}
+}
+
+func readLiveBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+// TuneCollector keeps the heap small while the load is light, and collects rarely while
+// isShortOfCPU returns true, until ctx ends. It keeps an operator's GOGC.
+func TuneCollector(ctx context.Context, isShortOfCPU func() bool) {
 	if !cputime.IsSupported || os.Getenv("GOGC") != "" {
 		return
 	}
 	defer debug.SetGCPercent(busyGCPercent)
 	var load loadClassifier
-	for meter := cputime.NewMeter(); ; {
+	for meter, percent := cputime.NewMeter(), busyGCPercent; ; {
 		// The shortest window is half of loadWindow, also after a late wake-up.
 		delay := loadWindow/2 + wakeup.GetAlignedDelay(time.Now().Add(loadWindow/2), loadWindow)
 		select {
@@ -69,13 +93,10 @@ func TuneCollector(ctx context.Context) {
 			return
 		case <-time.After(delay):
 		}
-		if !load.recordWindow(meter.TakeCores(), runtime.GOMAXPROCS(0)) {
-			continue
-		}
-		if load.isLight {
-			debug.SetGCPercent(lightGCPercent)
-		} else {
-			debug.SetGCPercent(busyGCPercent)
+		load.recordWindow(meter.TakeCores(), runtime.GOMAXPROCS(0))
+		if selected := load.selectPercent(isShortOfCPU(), readLiveBytes()); selected != percent {
+			percent = selected
+			debug.SetGCPercent(percent)
 		}
 	}
 }

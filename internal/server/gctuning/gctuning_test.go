@@ -53,9 +53,17 @@ func TestIdleProcessCollectsMoreOftenUntilItStops(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var tuning sync.WaitGroup
-	tuning.Go(func() { TuneCollector(ctx) })
+	tuning.Go(func() { TuneCollector(ctx, func() bool { return false }) })
 	require.Eventually(t, func() bool { return readGCPercent() == lightGCPercent }, time.Minute, 50*time.Millisecond)
 	cancel()
 	tuning.Wait()
 	require.EqualValues(t, busyGCPercent, readGCPercent())
+}
+
+func TestStarvedProcessGivesASmallHeapHeadroom(t *testing.T) {
+	load := loadClassifier{isLight: true} // It receives little CPU time.
+	require.Equal(t, lightGCPercent, load.selectPercent(false, starvedHeadroomBytes/4))
+	require.Equal(t, 400, load.selectPercent(true, starvedHeadroomBytes/4))
+	require.Equal(t, busyGCPercent, load.selectPercent(true, 2*starvedHeadroomBytes))
+	require.Equal(t, 100*starvedHeadroomBytes/minHeapBytes, load.selectPercent(true, 0))
 }
