@@ -65,6 +65,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Several video tracks in one session](tracks.md)
 - [The SFU's cost for each viewer](sfu-cost.md)
 - [Group calls in scenarios, the simulation and the checker](group-scenarios.md)
+- [Recorded calls in scenarios and the checker](recorded-scenarios.md)
 
 ## Speech
 
@@ -82,6 +83,9 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Chunk store](chunk-store.md)
 - [A fenced store on a bucket](object-store.md)
 - [Files that belong to the call](stored-files.md)
+- [One rate plan for a device's legs, and the rate after an SFU's death](one-rate-plan.md)
+- [A photo that is sent on while it is uploaded](prefetch.md)
+- [Files that an offline device has accepted when its call is ended](unoffered-files.md)
 - [A recording from immutable segments, assembled on request](recording.md)
 - [The device's buffer, which fills a recording's gaps](recording-buffer.md)
 - [The recording's buffer in a browser, and its player in the console](browser-recording.md)

@@ -54,6 +54,8 @@ Video beside a file on a call's other leg, in kbit/s (`TestFileOnAnotherLegLeave
 
 ## What remains
 
+The first three items were later closed by [one rate plan](one-rate-plan.md) and the [prefetch](prefetch.md).
+
 - `ShareUplink` limits the file only. At 2 Mbit/s and over GEO satellite the video takes more than its share, and the file gets 45–75% of its rate in one session.
   With real processes at 600 kbit/s the video got 259 of 363 kbit/s (one run), so the model is optimistic. The next step is one rate plan for both legs.
 - After an SFU's kill in `scenarios/stored-uploads.yaml`, up to three sessions save nothing for 5.7 s, in virtual time and with real processes. The goal is 5 s.
