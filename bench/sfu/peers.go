@@ -117,7 +117,7 @@ func (p *peerSet) startPeer(ctx context.Context, shaper *netem.Shaper, side scen
 	session, err := native.Connect(ctx, native.Config{
 		URLs: p.cluster.ListURLs(), Token: func(context.Context) (string, error) { return token, nil },
 		Store:  unwatchedStore{chunkstore.New(filepath.Join(p.directory, fmt.Sprint("peer-", index)))},
-		Access: network.NewAccess(host, timeSource), Clock: timeSource, UnattendedChoices: new(intent.MediaChoices),
+		Access: network.NewAccess(host, timeSource), Clock: timeSource, Loop: shaper, UnattendedChoices: new(intent.MediaChoices),
 		Video: engine.VideoConfig{MaxBitrate: videoBitrate, FrameRate: *frameRate}, Decoder: p,
 		Events: native.Events{ParticipantAudioReceived: func(string, wire.AudioPacket) {}},
 	})

@@ -84,6 +84,7 @@ type Shaper struct {
 	getRemoteDelay     func(netip.AddrPort) time.Duration
 	// outputs collects what timers leave to be done outside the mutex.
 	outputs []output
+	tasks   []func()
 	err     error
 }
 
@@ -215,6 +216,8 @@ func (s *Shaper) lock() (now time.Duration) {
 // runTimers is the scheduler goroutine. It acquires the mutex itself.
 func (s *Shaper) runTimers() {
 	var outputs []output
+	var tasks []func()
+	defer s.runTasks(nil)
 	hasOneThread := runtime.GOMAXPROCS(0) == 1
 	for s.ctx.Err() == nil {
 		nextDue := s.scheduler.fireTimers(s.lock())
@@ -232,6 +235,7 @@ func (s *Shaper) runTimers() {
 			}
 		}
 		clear(outputs)
+		tasks = s.runTasks(tasks)
 		if hasOneThread {
 			// The goroutines that the batch has started run now, so that their time counts as lag.
 			runtime.Gosched()

@@ -127,6 +127,10 @@ func (i *instance) buildConfig() native.Config {
 	if s.planned.IsRecorded {
 		config.RecordingDirectory = s.getRecordingDirectory()
 	}
+	if s.profile.Transport == WebRTC {
+		// The other transport already delivers each burst as one event, and gains nothing.
+		config.Loop = s.environment.Shaper
+	}
 	if s.isGroupCall() {
 		config.Events.ParticipantAudioReceived = func(participantID string, audio wire.AudioPacket) {
 			wrapCallback(i, func(audio wire.AudioPacket) { i.playSpeakerLocked(scenario.Side(participantID), audio) })(audio)
