@@ -224,6 +224,7 @@ type sfuHost struct {
 	id         string
 	server     *sfu.Server
 	connection pool.Connection
+	legs       []sfuLeg
 	// frameCount, speechCount and messageCount are what its legs have received.
 	frameCount, speechCount, messageCount int
 	// oldestFrameAt is the earliest capture time of those frames, on the cluster's clock, or 0.
@@ -284,7 +285,9 @@ func (h *sfuHost) StartLeg(config native.Config, stopped func(engine.Status, boo
 	p.Output = &fileOutput{peer: p, executor: transferio.NewExecutor(stored, openSource), onProgress: config.Events.TransferProgressed}
 	p.onSettings = func() { config.Events.SettingsChanged(p.settings) }
 	p.onStop = func() { stopped(p.status, p.device.HasSessionEnded()) }
-	return sfuLeg{p, engine.NewLeg(p.device.Engine)}, nil
+	started := sfuLeg{p, engine.NewLeg(p.device.Engine)}
+	h.legs = append(h.legs, started)
+	return started, nil
 }
 
 func (l sfuLeg) ReadLeg(read func(time.Duration, *engine.Leg)) { read(l.Now(), l.leg) }

@@ -80,6 +80,8 @@ type peer struct {
 	engine.Output
 	*host
 	device *call.Device
+	// advance is device.Advance, unless a test replaces it.
+	advance func(now time.Duration) time.Duration
 	// wakeAt is the deadline of the scheduled Advance.
 	wakeAt   time.Duration
 	sockets  map[channel.SocketID]*socket
@@ -116,6 +118,7 @@ func (h *host) startPeer(config engine.Config) *peer {
 	var err error
 	p.device, err = call.New(h.Now(), config, p)
 	require.NoError(h.cluster.t, err)
+	p.advance = p.device.Advance
 	p.device.AnnounceFeatures(wire.FeatureThumbnail)
 	p.scheduleEvent(0, func(time.Duration) {})
 	return p
@@ -124,7 +127,7 @@ func (h *host) startPeer(config engine.Config) *peer {
 func (p *peer) handleEvent(event func(now time.Duration)) {
 	now := p.Now()
 	event(now)
-	if deadline := p.device.Advance(now); deadline != clock.Never && (deadline < p.wakeAt || p.wakeAt <= now) {
+	if deadline := p.advance(now); deadline != clock.Never && (deadline < p.wakeAt || p.wakeAt <= now) {
 		deadline = max(deadline, now+time.Microsecond)
 		p.wakeAt = deadline
 		p.schedule(deadline-now, func() {

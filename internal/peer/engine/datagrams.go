@@ -21,6 +21,7 @@ func (e *Engine) HandleDatagram(
 		return
 	}
 	if len(control) > 0 {
+		e.leg.requireDecisions()
 		e.handleControl(path, epoch, control)
 	}
 	// Adopting the epoch may close the path.

@@ -198,7 +198,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 
 // Advance does the work that is due and returns when it must be called again.
 func (e *Engine) Advance(now time.Duration) time.Duration {
-	if e.lifecycle >= stopped {
+	if e.leg.requireDecisions(); e.lifecycle >= stopped {
 		return clock.Never
 	}
 	e.now = now
@@ -228,7 +228,9 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	if degradedAt := e.recovery.GetDegradedTime(); degradedAt > now {
 		deadline = min(deadline, degradedAt)
 	}
-	return min(deadline, e.authority.GetAdoptionDeadline(), e.advanceChannel())
+	deadline = min(deadline, e.authority.GetAdoptionDeadline(), e.advanceChannel())
+	e.leg.scheduleDecisions(deadline)
+	return deadline
 }
 
 // Close stops this instance without ending the session.

@@ -32,6 +32,7 @@ func (e *Engine) handlePeerMessage(message *wire.PeerMessage) {
 
 func (e *Engine) receiveTunnelFrames() {
 	for _, encoded := range e.plane.TakeTunnelFrames() {
+		e.leg.requireDecisions()
 		var frame wire.TunnelFrame
 		if frame.UnmarshalVT(encoded) == nil && frame.PeerMessage != nil {
 			e.handlePeerMessage(frame.PeerMessage)

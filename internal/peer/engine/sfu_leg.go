@@ -21,6 +21,7 @@ type Leg struct {
 	input  LegInput
 	// answeredInstance is the newest instance of the device that has shown that it knows this one's features.
 	answeredInstance uint64
+	decisions        decisionSchedule
 }
 
 // LegInput is what the other legs mean for one leg.
@@ -117,6 +118,9 @@ func (l *Leg) SetInput(now time.Duration, input LegInput) (needsAdvance bool) {
 	}
 	if e.authority.GetGeneration() != 0 && local.VideoPaused != input.IsVideoPaused {
 		needsAdvance = e.ApplyAction(now, &wire.Action{Setting: wire.Setting_PAUSE_VIDEO, Value: input.IsVideoPaused}) == nil || needsAdvance
+	}
+	if needsAdvance {
+		l.requireDecisions()
 	}
 	return needsAdvance
 }

@@ -32,5 +32,14 @@ func (s *Session) handleMediaEvent(event func(now time.Duration)) {
 func (s *Session) advanceAfterEvents() {
 	s.mutex.Lock()
 	s.rounds.isPosted = false
-	s.advanceAndUnlock(s.getTime())
+	now := s.getTime()
+	var deadline time.Duration
+	var isDone bool
+	if s.leg != nil {
+		deadline, isDone = s.leg.AdvanceMedia(now)
+	}
+	if !isDone {
+		deadline = s.engine.Advance(now)
+	}
+	s.finishAdvanceAndUnlock(now, deadline)
 }

@@ -192,12 +192,13 @@ func (s *Session) handleEvent(event func(now time.Duration)) {
 	s.mutex.Lock()
 	now := s.getTime()
 	event(now)
-	s.advanceAndUnlock(now)
+	s.finishAdvanceAndUnlock(now, s.engine.Advance(now))
 }
 
-func (s *Session) advanceAndUnlock(now time.Duration) {
+// finishAdvanceAndUnlock performs the commands of an Advance that has returned deadline.
+func (s *Session) finishAdvanceAndUnlock(now, deadline time.Duration) {
 	// Most deadlines move before they are reached. Moving the timer too costs less than a needless Advance.
-	if deadline := s.engine.Advance(now); deadline != s.timerDeadline && deadline != clock.Never {
+	if deadline != s.timerDeadline && deadline != clock.Never {
 		s.timerDeadline = deadline
 		s.timer.Reset(deadline - now)
 	}
