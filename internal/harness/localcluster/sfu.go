@@ -5,11 +5,13 @@ import (
 	"log/slog"
 
 	"github.com/galewright/galewright/internal/platform/network"
+	"github.com/galewright/galewright/internal/server/gctuning"
 	"github.com/galewright/galewright/internal/server/sfu"
 	"github.com/galewright/galewright/internal/server/tcp"
 )
 
 func (h *harness) startSFU(spec NodeSpec, nodeTLS *tls.Config, dial tcp.DialFunc) error {
+	gctuning.KeepHeapSmall()
 	endpoint := spec.Manifest.SFUs[spec.Index]
 	config := sfu.Config{
 		ID: formatNodeName(spec.Kind, spec.Index), Region: FormatRegionName(endpoint.Region),

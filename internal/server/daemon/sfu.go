@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galewright/galewright/internal/server/gctuning"
 	"github.com/galewright/galewright/internal/server/settings"
 	"github.com/galewright/galewright/internal/server/sfu"
 	"github.com/galewright/galewright/internal/wire"
@@ -60,6 +61,7 @@ func (p *process) runSFU(ctx context.Context) (err error) {
 		return err
 	}
 	defer server.Close()
+	defer gctuning.KeepHeapSmall()()
 	p.logger.Info("SFU started", "fingerprint", p.initial.computeFingerprint())
 	p.reloadUntilStopped(ctx, server.Refused(), func(next *config) error {
 		server.SetSignalingAddresses(next.sfu.server.SignalingAddresses)

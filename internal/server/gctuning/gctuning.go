@@ -1,4 +1,4 @@
-// Package gctuning adapts the garbage collector of a signaling process to its load.
+// Package gctuning adapts the garbage collector of a server process to its load.
 package gctuning
 
 import (
@@ -75,6 +75,15 @@ func readLiveBytes() uint64 {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64()
+}
+
+// KeepHeapSmall suits a process that allocates little for its size, such as an SFU. It keeps an operator's GOGC.
+func KeepHeapSmall() (restore func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	previous := debug.SetGCPercent(lightGCPercent)
+	return func() { debug.SetGCPercent(previous) }
 }
 
 // TuneCollector keeps the heap small while the load is light, and collects rarely while

@@ -113,18 +113,17 @@ func (l *leg) sendFramesLocked() {
 	}
 }
 
-// sendRosterLocked sends participants unless the device has them. Nothing queues up for a device that is offline.
+// sendRosterLocked sets IsSelf in participants, and sends them unless the device has them. Nothing queues up for a device that is offline.
 func (l *leg) sendRosterLocked(now time.Duration, participants []roster.Participant) {
 	if !l.state.Features.Has(wire.FeatureGroupCalls) || !l.state.IsConnected {
 		return
 	}
-	participants = slices.Clone(participants)
 	for index := range participants {
 		participants[index].IsSelf = participants[index].ID == l.participant.Id
 	}
 	isDue := l.rosterInstance != l.state.Instance || now-l.rosterSentAt >= rosterInterval && !slices.Equal(participants, l.roster)
 	if isDue && l.session.SendMessage(wire.Message{Topic: roster.Topic, Payload: roster.Encode(participants)}) == nil {
-		l.roster, l.rosterSentAt, l.rosterInstance = participants, now, l.state.Instance
+		l.roster, l.rosterSentAt, l.rosterInstance = slices.Clone(participants), now, l.state.Instance
 	}
 }
 
