@@ -25,7 +25,7 @@ import (
 )
 
 // DefaultMaxLegCount is what four cores forward at 1.5 Mbit/s, with a margin.
-const DefaultMaxLegCount = 240
+const DefaultMaxLegCount = 800
 
 // standbyKeySuffix tells a call's standby legs from its primary ones, which one SFU may both serve. No ID has a slash.
 const standbyKeySuffix = "/standby"
