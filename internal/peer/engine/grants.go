@@ -29,9 +29,6 @@ func (e *Engine) getAdoptionTime(grant *wire.Grant) time.Duration {
 	case grant.GetStep() == wire.Step_WAIT && e.plane.SendsWithoutFeedback():
 		// The first fresh keyframe may wait behind blind ones that the link has held.
 		return e.now + exchangeTime + health.MaxFrameAge
-	case grant.GetReason() == wire.Reason_PATH_SWITCH && e.isReceiving():
-		// The call works, so nothing waits for this epoch. If its uplink fails now, the next frames may take a much longer route.
-		return e.now + exchangeTime + health.MaxFrameAge
 	case e.isReceiving():
 		return e.now + exchangeTime
 	default:
