@@ -4,6 +4,9 @@ import type { EncoderLoad } from "./encoder-load.js";
 import { ResolutionSelector } from "./resolution.js";
 import { FrameEncoder } from "./video-encoder.js";
 
+/** A late frame still belongs in the recording. This is a second of the default camera, or 21 MB at 1280x720. */
+export const QUEUE_LENGTH = 15;
+
 /** Encodes a track a second time for the call's recording, at a bitrate that does not depend on the link. */
 export class RecordingEncoder {
   private encoder: FrameEncoder | undefined;
@@ -45,6 +48,6 @@ export class RecordingEncoder {
     const getOutput = (): Pick<VideoInputs, "frameEncoded"> => ({
       frameEncoded: this.enterEngine().recordingFrameEncoded,
     });
-    return Object.assign(new FrameEncoder(getOutput, codec), { restartsAtKeyframe: false });
+    return Object.assign(new FrameEncoder(getOutput, codec), { queueLength: QUEUE_LENGTH });
   }
 }

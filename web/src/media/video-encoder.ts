@@ -41,8 +41,11 @@ function selectRateMode(codec: VideoCodec): RateMode {
 
 /** Encodes frames as the engine planned them, and replaces a VideoEncoder that fails. */
 export class FrameEncoder {
-  /** A restart makes a smaller keyframe and no oversized frame after it, but drops the frames that are pending. */
-  restartsAtKeyframe: boolean = true;
+  /**
+   * The further frames that may wait for a slow encoder, as copies that leave the camera its buffers. With 0, the encoder
+   * restarts at each keyframe, which makes that smaller and no oversized frame after it, but drops the pending frames.
+   */
+  queueLength: number = 0;
   private encoder: VideoEncoder | undefined;
   private codec: VideoCodec;
   private size: FrameSize = { width: 0, height: 0 };
@@ -74,7 +77,7 @@ export class FrameEncoder {
   /** A frame that waited for a busy encoder would only be late. */
   isBusy(): boolean {
     return (
-      this.pending.length > BEHIND_PENDING_COUNTS[this.codec] &&
+      this.pending.length > BEHIND_PENDING_COUNTS[this.codec] + this.queueLength &&
       performance.now() - this.submittedAt < OUTPUT_TIMEOUT_MS
     );
   }
@@ -93,8 +96,8 @@ export class FrameEncoder {
   }
 
   encodeFrame(frame: VideoFrame, plan: FramePlan, selectedSize: FrameSize, frameRate: number): void {
-    if (this.pending.length >= MAX_PENDING_COUNT) {
-      this.handleFailure(new Error(`no output for ${MAX_PENDING_COUNT} frames`));
+    if (this.pending.length >= MAX_PENDING_COUNT + this.queueLength) {
+      this.handleFailure(new Error(`no output for ${this.pending.length} frames`));
     }
     const isChromium = frame.rotation !== undefined;
     // Firefox's AV1 encoder takes several frame intervals for one frame.
@@ -103,12 +106,12 @@ export class FrameEncoder {
       isChromium && this.codec === "vp8" && selectedSize.width * selectedSize.height === FOUR_THREAD_PIXEL_COUNT;
     const size = { width: selectedSize.width - (savesThreads ? 2 : 0), height: selectedSize.height };
     const { width, height } = this.getSize();
-    if ((plan.keyframe && this.restartsAtKeyframe) || size.width !== width || size.height !== height)
-      this.closeEncoder();
+    const isResized = size.width !== width || size.height !== height;
+    if ((plan.keyframe || isResized) && this.queueLength === 0) this.closeEncoder();
     const ownIndex = this.findUsableColorSpace(frame, plan);
     // Converted frames continue a stream in the default colour space, so only a stream in another one must restart.
     if (this.colorSpaceIndex !== DEFAULT_COLOR_SPACE_INDEX && this.colorSpaceIndex !== ownIndex) this.closeEncoder();
-    const keyFrame = !this.encoder;
+    const keyFrame = !this.encoder || isResized;
     if (keyFrame) this.colorSpaceIndex = ownIndex ?? DEFAULT_COLOR_SPACE_INDEX;
     const encoder = (this.encoder ??= new VideoEncoder({
       output: (chunk: EncodedVideoChunk, metadata?: EncodedVideoChunkMetadata): void => {
@@ -130,7 +133,7 @@ export class FrameEncoder {
       });
     }
     const timing = this.rate.takeTiming();
-    const needsConversion = ownIndex !== this.colorSpaceIndex;
+    const needsConversion = ownIndex !== this.colorSpaceIndex || (this.queueLength > 0 && this.isBehind());
     const stamped = needsConversion ? this.converter.convertFrame(frame, size, timing) : new VideoFrame(frame, timing);
     this.pending.push({
       plan,

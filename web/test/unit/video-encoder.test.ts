@@ -2,8 +2,8 @@ import assert from "node:assert/strict";
 import { mock, test } from "node:test";
 import type { FrameHeader, FramePlan } from "../../src/engine-api/video.js";
 import { buildTrailer, parseTrailer } from "../../src/media/color-space.js";
-import { convertToI420 } from "../../src/media/frame-converter.js";
-import { RecordingEncoder } from "../../src/media/recording-encoder.js";
+import { convertToI420, FrameConverter } from "../../src/media/frame-converter.js";
+import { QUEUE_LENGTH, RecordingEncoder } from "../../src/media/recording-encoder.js";
 import { FrameEncoder } from "../../src/media/video-encoder.js";
 import type { VideoCodec } from "../../src/types.js";
 
@@ -74,7 +74,7 @@ test("a keyframe without a valid trailer has the default colour space", (): void
   }
 });
 
-test("a recording's keyframe keeps the pending frames, and follows a frame that is dropped", (): void => {
+test("a recording queues copies for a slow encoder, keeps them at a keyframe or a resize, and makes up a dropped keyframe", (): void => {
   const keyframes: boolean[] = [];
   const outputs: (() => void)[] = [];
   class SlowEncoder {
@@ -87,16 +87,27 @@ test("a recording's keyframe keeps the pending frames, and follows a frame that 
   }
   Object.assign(globalThis, { VideoEncoder: SlowEncoder, VideoFrame: StampedFrame });
   const clock = mock.method(performance, "now", (): number => 0);
+  const copy = mock.method(
+    FrameConverter.prototype,
+    "convertFrame",
+    (source: unknown, _: unknown, timing: VideoFrame) => new StampedFrame(source, timing),
+  );
+  const queued = Array<boolean>(QUEUE_LENGTH).fill(false);
   const engine = { recordingFrameEncoded: ({ keyframe }: FrameHeader): void => void keyframes.push(keyframe) };
   const encoder = new RecordingEncoder((): typeof engine => engine, false, { maxPixelCount: Infinity });
   const frame = { format: "I420", colorSpace: { matrix: null }, displayWidth: 640, displayHeight: 360 } as VideoFrame;
   for (const plans of [
-    [true, false, true, true],
+    [true, false, ...queued, true, true],
     [false, false],
   ]) {
     for (const keyframe of plans) encoder.encodeFrame(frame, { bitrate: 1e6, keyframe } as FramePlan, "vp8", 15);
     for (const emitOutput of outputs.splice(0)) emitOutput();
   }
-  clock.mock.restore();
-  assert.deepEqual(keyframes, [true, false, true, true, false]);
+  assert.deepEqual(keyframes.splice(0), [true, false, ...queued, true, true, false]);
+  assert.equal(copy.mock.callCount(), QUEUE_LENGTH + 1);
+  for (const displayWidth of [640, 320])
+    encoder.encodeFrame({ ...frame, displayWidth }, { bitrate: 1e6, keyframe: false } as FramePlan, "vp8", 15);
+  for (const emitOutput of outputs) emitOutput();
+  assert.deepEqual(keyframes, [false, true]);
+  for (const mocked of [clock, copy]) mocked.mock.restore();
 });
