@@ -1,5 +1,5 @@
 // Package assembly turns the segments of a recording into a standard file for each track, and a manifest. The result
-// depends only on the segments, so any node may run it, at any time and more than once. It holds no payload for long, and uses no disk.
+// depends only on the segments, so any node may run it, at any time and more than once. It holds no video for long, and uses no disk.
 package assembly
 
 import (

@@ -7,8 +7,6 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 
 	"github.com/galewright/galewright/internal/server/assembly/container"
-	"github.com/galewright/galewright/internal/server/sfu/forwarding"
-	"github.com/galewright/galewright/internal/wire"
 )
 
 const (
@@ -23,22 +21,17 @@ const (
 	conversationName = "Conversation"
 )
 
-// audioTracks writes one track for each speaker. With several, a first track follows whoever speaks, as an
-// SFU's does for a listener with one slot: players play one track, and mixing would need an Opus encoder.
+// audioTracks writes one track for each speaker. With several, a first track has their mix, because players play one track.
 // No track has a gap, because a browser would play the next packet early.
 type audioTracks struct {
 	write    func(container.Sample) error
 	speakers []string
-	// ends holds the time until which each track has been written.
-	ends     []time.Duration
-	states   []speakerState
-	listener forwarding.Listener
-}
-
-type speakerState struct {
-	activity forwarding.Speaker
-	// earliestAt is the least time of a packet that does not repeat an earlier one.
-	earliestAt time.Duration
+	// ends holds the time until which each speaker's track has been written.
+	ends []time.Duration
+	// earliestTimes holds the least time of each speaker's packet that does not repeat an earlier one.
+	earliestTimes []time.Duration
+	// mixer is nil without several speakers.
+	mixer *mixer
 }
 
 // listAudioNames returns the names of the tracks for speakers with speakerNames.
@@ -49,10 +42,12 @@ func listAudioNames(speakerNames []string) []string {
 	return speakerNames
 }
 
-func newAudioTracks(speakers []string, write func(container.Sample) error) *audioTracks {
-	return &audioTracks{
-		write: write, speakers: speakers, ends: make([]time.Duration, len(listAudioNames(speakers))), states: make([]speakerState, len(speakers)),
+func newAudioTracks(speakers []string, cache *mixCache, write func(container.Sample) error) (a *audioTracks, err error) {
+	a = &audioTracks{write: write, speakers: speakers, ends: make([]time.Duration, len(speakers)), earliestTimes: make([]time.Duration, len(speakers))}
+	if len(speakers) > 1 {
+		a.mixer, err = newMixer(cache)
 	}
+	return a, err
 }
 
 // addSilence brings every track close to now, and keeps the tracks interleaved.
@@ -66,30 +61,35 @@ func (a *audioTracks) addSilence(now time.Duration) error {
 }
 
 func (a *audioTracks) addPacket(now time.Duration, speaker string, payload []byte) error {
-	speakerIndex := slices.Index(a.speakers, speaker)
-	state, duration := &a.states[speakerIndex], time.Duration(opus.PacketDuration2(payload))*time.Second/container.OpusRate
-	if duration == 0 || duration > maxPacketDuration || now < state.earliestAt {
+	speakerIndex, duration := slices.Index(a.speakers, speaker), time.Duration(opus.PacketDuration2(payload))*time.Second/container.OpusRate
+	if duration == 0 || duration > maxPacketDuration || now < a.earliestTimes[speakerIndex] {
 		return nil
 	}
-	state.earliestAt = now + time.Millisecond
-	tracks := []int{len(a.ends) - len(a.speakers) + speakerIndex}
-	// The activity of a speaker treats the time 0 as never.
-	state.activity.HandlePacket(now+time.Second, wire.AudioPacket{CapturedAt: now, Payload: payload})
-	if len(a.speakers) > 1 && a.listener.AdmitPacket(now+time.Second, &state.activity, 1) {
-		tracks = append(tracks, 0)
+	if a.earliestTimes[speakerIndex] = now + time.Millisecond; a.ends[speakerIndex] > now+maxAudioOffset {
+		return nil
 	}
-	for _, track := range tracks {
-		if a.ends[track] > now+maxAudioOffset {
-			continue
-		} else if err := a.writePacket(track, duration, payload); err != nil {
-			return err
-		}
-	}
-	return nil
+	return a.writePacket(speakerIndex, duration, payload)
 }
 
-func (a *audioTracks) writePacket(track int, duration time.Duration, payload []byte) error {
-	sample := container.Sample{Track: track, Time: a.ends[track], Duration: duration, Payload: payload}
-	a.ends[track] += duration
-	return a.write(sample)
+func (a *audioTracks) writePacket(speakerIndex int, duration time.Duration, payload []byte) error {
+	sample := container.Sample{Track: speakerIndex, Time: a.ends[speakerIndex], Duration: duration, Payload: payload}
+	if a.ends[speakerIndex] += duration; a.mixer == nil {
+		return a.write(sample)
+	}
+	sample.Track++
+	a.mixer.addPacket(sample)
+	if err := a.write(sample); err != nil {
+		return err
+	}
+	return a.mixer.writeMix(slices.Min(a.ends), a.write)
+}
+
+// finishTracks follows the last packet.
+func (a *audioTracks) finishTracks() error {
+	if a.mixer == nil {
+		return nil
+	}
+	err := a.mixer.writeMix(slices.Max(a.ends), a.write)
+	a.mixer.cache.isComplete = err == nil && a.mixer.cache.size <= maxMixCacheSize
+	return err
 }

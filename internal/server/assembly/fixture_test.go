@@ -109,8 +109,11 @@ func encodeScene(t testing.TB, codec wire.Codec, size string, keyframeInterval i
 }
 
 // encodeTone returns five packets for each frame.
-func encodeTone(t testing.TB) (packets []wire.AudioPacket) {
-	reader, _, err := oggreader.NewWith(bytes.NewReader(runFFmpeg(t, nil, "-f lavfi -i sine=d=10:r=48000 -c:a libopus -page_duration 1 -f ogg -")))
+func encodeTone(t testing.TB) []wire.AudioPacket { return encodeSound(t, "sine=d=10:r=48000", "") }
+
+// encodeSound takes a source of 10 s, and options of libopus that leave packets of 20 ms.
+func encodeSound(t testing.TB, source, options string) (packets []wire.AudioPacket) {
+	reader, _, err := oggreader.NewWith(bytes.NewReader(runFFmpeg(t, nil, "-f lavfi -i "+source+" -c:a libopus "+options+" -page_duration 1 -f ogg -")))
 	require.NoError(t, err)
 	for index := -1; index < 5*frameCount; index++ {
 		payload, _, err := reader.ParseNextPage()

@@ -30,8 +30,9 @@ type mediaFile struct {
 	pieces []clippedPiece
 	// speakers holds the IDs of the participants whose speech is in it.
 	speakers []string
-	// frameCount is that of the newest pass.
+	// frameCount is that of the newest complete pass.
 	frameCount int
+	mixCache   mixCache
 }
 
 // clippedPiece has only the records within window.
@@ -145,16 +146,24 @@ func (f *mediaFile) mergeRecords(ctx context.Context, store Store, handle func(t
 
 // produceSamples is a container.Producer.
 func (f *mediaFile) produceSamples(ctx context.Context, store Store, write func(container.Sample) error) error {
-	audio := newAudioTracks(f.speakers, write)
-	f.frameCount = 0
-	return f.mergeRecords(ctx, store, func(record timedRecord) error {
+	audio, err := newAudioTracks(f.speakers, &f.mixCache, write)
+	if err != nil {
+		return err
+	}
+	frameCount := 0
+	err = f.mergeRecords(ctx, store, func(record timedRecord) error {
 		offset := record.Time - f.start
 		if err := audio.addSilence(offset); err != nil {
 			return err
 		} else if record.Kind == recording.KindSpeech {
 			return audio.addPacket(offset, record.participantID, record.Payload)
 		}
-		f.frameCount++
+		frameCount++
 		return write(container.Sample{Track: container.VideoTrack, Time: offset, IsKeyframe: record.Flags&recording.FlagKeyframe != 0, Payload: record.Payload})
 	})
+	if err != nil {
+		return err
+	}
+	f.frameCount = frameCount
+	return audio.finishTracks()
 }

@@ -34,7 +34,7 @@ const (
 const kindSegment = "recording_segment"
 
 // assemblyVersion is part of each revision. It must rise when the same segments give other bytes.
-const assemblyVersion = 2
+const assemblyVersion = 3
 
 // AddLiveSegment stores the segment with number of one writer, who stores them in order from 0. It is safe to repeat.
 func (c *Catalog) AddLiveSegment(ctx context.Context, call CallKey, writerID string, number int, content []byte) error {

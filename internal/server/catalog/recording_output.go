@@ -66,8 +66,20 @@ func (c *Catalog) AddMedia(ctx context.Context, revision Revision, media *Record
 	err := c.bucket.CreateObject(ctx, revision.formatKey(media.Name), reader, int64(size), digest)
 	reader.CloseWithError(io.ErrClosedPipe)
 	if <-written; errors.Is(err, fs.ErrExist) {
-		return nil
+		return c.describeStoredMedia(ctx, revision.formatKey(media.Name), media)
 	}
+	return err
+}
+
+// describeStoredMedia sets the Size and SHA256 of media to those of another node's file. Its processor may have rounded the mixed speech differently.
+func (c *Catalog) describeStoredMedia(ctx context.Context, key string, media *RecordingMedia) error {
+	size, err := c.bucket.GetObjectSize(ctx, key)
+	if err != nil {
+		return err
+	}
+	hash, entry := sha256.New(), &Entry{Key: key, Size: uint64(size)}
+	_, err = io.Copy(hash, io.NewSectionReader(&blockReader{ctx: ctx, bucket: c.bucket, entry: entry}, 0, size))
+	media.Size, media.SHA256 = entry.Size, hex.EncodeToString(hash.Sum(nil))
 	return err
 }
 
