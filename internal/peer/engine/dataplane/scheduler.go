@@ -52,7 +52,7 @@ func (p *Plane) sendMessages(best *route.Route) {
 	for p.messages.HasRecord() && p.acquirePacer(best, route.Messages) {
 		taken := p.messages.TakeRecord()
 		record := append(p.writer.startRecord(packet.KindMessage), taken.Bytes...)
-		payload := route.Payload{Kind: packet.KindMessage, ID: taken.ID}
+		payload := route.Payload{Kind: packet.KindMessage, ID: taken.ID, IsReceipt: taken.IsReceipt}
 		p.sendRecord(best, selectMode(p.messages.HasRecord()), record, 0, payload)
 		// Where video needs parity, one loss would hold up the ordered messages behind it for a round trip.
 		maxCopySize := min(bandwidth.GetSendSize(maxMessageCopyTime, best.Estimator.GetRate()), maxMessageCopySize)

@@ -82,7 +82,7 @@ func (s *latestSender) hasRecord() bool { return len(s.due) > 0 }
 func (s *latestSender) takeRecord() Record {
 	value := s.due[0]
 	s.setState(value, stateInFlight)
-	return Record{ID: getValueID(value.version), Bytes: encodeRecord(kindLatestValue, value.version, value.encoded)}
+	return Record{ID: getValueID(value.version), Bytes: encodeRecord(kindLatestValue, value.version, value.encoded), IsReceipt: value.topic == receiptTopic}
 }
 
 func (s *latestSender) acknowledgeValue(version uint64) {

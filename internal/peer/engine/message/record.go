@@ -24,6 +24,8 @@ type Record struct {
 	ID uint64
 	// Bytes is a recordKind, a number as a uvarint, and the body. Between peers with receipts, a checksum follows.
 	Bytes []byte
+	// IsReceipt is true if the record only confirms messages of the other peer.
+	IsReceipt bool
 }
 
 type recordKind uint8

@@ -28,6 +28,8 @@ type Payload struct {
 	Kind packet.Kind
 	// IsPartial marks a piece of a record other than the last, or a copy. Neither resolves the payload.
 	IsPartial bool
+	// IsReceipt marks a message record for which no user waits.
+	IsReceipt bool
 	// Track is that of a video fragment.
 	Track wire.TrackIndex
 	// ID is the index of a video fragment, or the ID of a message record.

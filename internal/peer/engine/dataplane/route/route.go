@@ -190,7 +190,10 @@ func (r *Route) AddSentPacket(now time.Duration, mode packet.Mode, size int, pay
 	}
 	switch payload.Kind {
 	case packet.KindMessage:
-		r.messagesUntil = now + idleTimeout
+		// The short queue and small bursts that messages get cost the video of a fading link 3% of its rate.
+		if !payload.IsReceipt {
+			r.messagesUntil = now + idleTimeout
+		}
 	case packet.KindAudio, packet.KindSpeech:
 		r.mediaUntil, r.speechUntil = now+idleTimeout, now+idleTimeout
 	case packet.KindFragment, packet.KindStreamFragment:
