@@ -22,10 +22,33 @@ type selectedRun struct {
 	cutAt time.Duration
 }
 
+// omitReplacedRuns returns a copy without the live runs that uploads cover, and that no other needs. Those follow a gap, and lack pictures.
+// Each run of runs follows its parent.
+func omitReplacedRuns(runs []*run) (kept []*run) {
+	filledRuns := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return !r.isFilled() })
+	slices.SortFunc(filledRuns, func(a, b *run) int { return cmp.Compare(a.start, b.start) })
+	var filled spanSet
+	for _, added := range filledRuns {
+		if last := len(filled) - 1; last >= 0 && added.start-filled[last].end <= recording.MaxFrameGap {
+			filled[last].end = max(filled[last].end, added.end)
+		} else {
+			filled = append(filled, added.span)
+		}
+	}
+	isNeeded := map[*run]bool{}
+	for _, r := range slices.Backward(runs) {
+		if r.isFilled() || isNeeded[r] || !filled.covers(r.span) {
+			kept, isNeeded[r.parent] = append(kept, r), true
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
 // selectRuns covers as much time as it can with frames that can be decoded. It moves
 // to another run only at that run's keyframe, and only if it outlasts the current one.
 func selectRuns(runs []*run) (selected []selectedRun) {
-	runs = slices.Clone(runs)
+	runs = omitReplacedRuns(runs)
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.start, b.start) })
 	for _, candidate := range runs {
 		if len(selected) == 0 {

@@ -43,6 +43,21 @@ func TestTracksBeyondTheLimitDoNotDisplaceTheCamera(t *testing.T) {
 	require.Equal(t, "live 0-99", formatIntervals(manifest.Tracks[0]))
 }
 
+func TestUploadReplacesTheLiveFramesOfARecoveryWhichSkipsPictures(t *testing.T) {
+	t.Parallel()
+	live, buffered, c := encodeScene(t, wire.CodecVP8, "160x96", 40), encodeScene(t, wire.CodecVP8, "320x192", 10), newRecordedCall(t, [2]int{0, frameCount})
+	// After the keyframe 40, the encoder has skipped three pictures.
+	recovery := slices.Clone(live.frames[40:77])
+	for index := range recovery[1:] {
+		recovery[index+1].CapturedAt += 3 * frameInterval
+	}
+	c.receiveFrames(slices.Concat(live.frames[:25], recovery, live.frames[80:]))
+	c.uploadSegment(buildUpload(buffered.frames[20:90], nil))
+	manifest := c.assemble()
+	require.Equal(t, "live 0-20, filled 20-80, live 80-99", formatIntervals(manifest.Tracks[0]))
+	require.Equal(t, slices.Concat(live.hashes[:20], buffered.hashes[20:80], live.hashes[80:]), hashPictures(t, nil, c.saveMedia(manifest, manifest.Tracks[0].Media[0])))
+}
+
 func TestUploadWithFewFramesDoesNotReplaceTheLiveOnesBetweenThem(t *testing.T) {
 	t.Parallel()
 	scene, c := encodeScene(t, wire.CodecVP8, "160x96", 10), newRecordedCall(t, [2]int{0, frameCount})

@@ -11,6 +11,8 @@ import (
 const (
 	// keyframeRequestInterval spaces the requests for one track, so that they cost a narrow link little.
 	keyframeRequestInterval = 3 * time.Second
+	// recoveryTime follows a gap that is no pause. The live video skips pictures then, so the device uploads that time too.
+	recoveryTime = 3 * time.Second
 	// settlingTime is the age from which a frame that has not arrived is not expected any more.
 	settlingTime = 5 * time.Second
 	// maxCaptureAge exceeds wire.MaxAudioDelay. A capture time that is further from the present is false.
@@ -31,6 +33,8 @@ type device struct {
 	// timelineSource is the newest source that a timeline has.
 	source, timelineSource recording.Source
 	streams                map[streamKey]*stream
+	// pausedAt is the newest Unix time at which a pause has stopped its video.
+	pausedAt time.Duration
 	// unreported holds the durable intervals that no status has had.
 	unreported []recording.StoredInterval
 }
@@ -48,6 +52,8 @@ type stream struct {
 	start, end   time.Duration
 	// requestedAt is the Unix time of the newest keyframe request.
 	requestedAt time.Duration
+	// recoveredAt is the capture time before which no interval begins.
+	recoveredAt time.Duration
 }
 
 type ownedInterval struct {
@@ -110,19 +116,24 @@ func (r *Recorder) AddFrame(now time.Duration, sender Sender, frame wire.Frame, 
 	if frame.Keyframe {
 		record.Flags |= recording.FlagKeyframe
 	}
-	if !s.hasReferences || frame.CapturedAt-s.end > max(recording.MaxFrameGap, 3*frameInterval) {
+	hasGap := s.hasReferences && frame.CapturedAt-s.end > max(recording.MaxFrameGap, 3*frameInterval)
+	if hasGap || !s.hasReferences {
 		record.Flags, s.isContinuous = record.Flags|recording.FlagFollowsGap, false
 	}
+	if hasGap && d.source.ClockOrigin+frame.CapturedAt-d.pausedAt > recoveryTime {
+		s.recoveredAt = frame.CapturedAt + recoveryTime
+	}
+	hasRecovered := frame.CapturedAt >= s.recoveredAt
 	s.hasReferences = (s.hasReferences || frame.Keyframe) && r.addMedia(now, d, record, maxVideoBacklog)
 	if s.end = frame.CapturedAt; frame.Keyframe && !s.isContinuous {
 		s.start = s.end
 	}
-	if s.isContinuous = s.hasReferences && (s.isContinuous || frame.Keyframe); s.isContinuous {
+	if s.isContinuous = s.hasReferences && (s.isContinuous || frame.Keyframe && hasRecovered); s.isContinuous {
 		if _, hasFrame := r.open.firstFrameAt[d]; !hasFrame {
 			r.open.firstFrameAt[d] = s.end
 		}
 		r.extendInterval(d, key, s)
-	} else if needsKeyframe = r.backlog < maxVideoBacklog && (now-s.requestedAt).Abs() >= keyframeRequestInterval; needsKeyframe {
+	} else if needsKeyframe = hasRecovered && r.backlog < maxVideoBacklog && (now-s.requestedAt).Abs() >= keyframeRequestInterval; needsKeyframe {
 		s.requestedAt = now
 	}
 	return needsKeyframe

@@ -118,6 +118,11 @@ func (r *Recorder) SetSpans(now time.Duration, current []Span) {
 		if _, isKnown := r.spans[span]; !isKnown {
 			r.BeginSpan(now, span)
 		}
+		for id, d := range r.devices {
+			if span == ExpertsPause || span == (Span{recording.KindPause, id}) {
+				d.pausedAt = now
+			}
+		}
 	}
 }
 

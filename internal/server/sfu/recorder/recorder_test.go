@@ -49,7 +49,7 @@ func TestIntervalIsReportedOnceDurableAndResumesAtAKeyframe(t *testing.T) {
 			requests = append(requests, index)
 		}
 	}
-	require.Equal(t, []int{100, 200, 230}, requests)
+	require.Equal(t, []int{100, 230}, requests)
 	stored, settledIndex := r.takeStatus(300)
 	require.Empty(t, stored)
 	require.Less(t, settledIndex, 101)
@@ -64,6 +64,25 @@ func TestIntervalIsReportedOnceDurableAndResumesAtAKeyframe(t *testing.T) {
 	require.Equal(t, recording.Status{Instance: 8}, other)
 	stored, _ = r.takeStatus(301)
 	require.Equal(t, [][2]int{{240, 300}}, stored)
+}
+
+func TestKeyframeThatEndsAGapBeginsAnIntervalOnlyAfterAPause(t *testing.T) {
+	for span, expectedStart := range map[Span]int{
+		ExpertsPause: 100, {recording.KindPause, "ana"}: 100, {recording.KindPause, "ben"}: 131, {recording.KindMute, "ana"}: 131,
+	} {
+		var r Recorder
+		isRequested := false
+		for index := range 200 {
+			if index >= 50 && index < 100 {
+				r.SetSpans(origin+time.Duration(index)*frameInterval, []Span{span})
+			} else {
+				isRequested = r.addFrame(index, isRequested || index%100 == 0, 10)
+			}
+		}
+		r.storeAll()
+		stored, _ := r.takeStatus(200)
+		require.Equal(t, [][2]int{{0, 49}, {expectedStart, 199}}, stored, span)
+	}
 }
 
 func TestStorageOutageBoundsTheMemoryAndKeepsTheChat(t *testing.T) {
