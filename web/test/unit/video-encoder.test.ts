@@ -106,7 +106,12 @@ test("a recording queues copies for a slow encoder, keeps them at a keyframe or 
   assert.deepEqual(keyframes.splice(0), [true, false, ...queued, true, true, false]);
   assert.equal(copy.mock.callCount(), QUEUE_LENGTH + 1);
   for (const displayWidth of [640, 320])
-    encoder.encodeFrame({ ...frame, displayWidth }, { bitrate: 1e6, keyframe: false } as FramePlan, "vp8", 15);
+    encoder.encodeFrame(
+      Object.assign(frame, { displayWidth }),
+      { bitrate: 1e6, keyframe: false } as FramePlan,
+      "vp8",
+      15,
+    );
   for (const emitOutput of outputs) emitOutput();
   assert.deepEqual(keyframes, [false, true]);
   for (const mocked of [clock, copy]) mocked.mock.restore();
