@@ -14,7 +14,12 @@ the Go SDK shares. The browser needed an encoder, a disk and a way to read an up
 ## The encoder
 
 The live encoder is replaced at each keyframe, which makes that smaller but drops the frames that it holds. The recording has a keyframe
-each second, so its encoder keeps running. It still drops a picture while three are pending, because Chromium's camera stalls when its frames stay open.
+each second, so its encoder keeps running. It dropped a picture while three were pending, because Chromium's camera stalls when its frames stay open, and the pending ones at a change of size.
+It now queues up to 15 more, as copies.
+
+The later search for the lost pictures compared each stamp that the camera drew with the file. On a machine that ran normally, also beside eight busy loops on three cores, all were
+[at the end of the outage](recording-buffer.md#the-pictures-behind-the-keyframe-that-ends-an-outage). While the hypervisor took over half of the processor time, 46 of 743 and 45 of 296 were missing, and the camera itself had delivered far fewer than it should.
+The busy encoder explained about 3 and 2 of those. The rest never reached the worker, because the track processor keeps one picture. A longer queue there was not tried: Chromium lets a camera have only two open frames, so it would help only the test's synthetic track.
 
 All runs had the fake camera at 640×360 and 15 frames/s, and four cores of a machine whose load average was 120 to 300.
 

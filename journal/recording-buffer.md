@@ -42,7 +42,7 @@ to give the device a buffer; scenarios have no such option.
 | **They also wait while the estimate is below the maximum bitrate** | 538, 622, 670 | 836, 795, 764 |
 
 The second rule alone failed because a planner that skips frames looks like video that is limited by its content.
-The price of the last is that a slow link uploads only after the call. The remaining 2 to 4% is there without a buffer too; the SFU's keyframe requests are the likely cause.
+The price of the last is that a slow link uploads only after the call. The remaining 2 to 4% is there without a buffer too; the guess that the SFU's keyframe requests caused it was [wrong](#the-cause-of-the-2-to-4).
 
 That scenario's goals are for direct calls, and 11, 8 and 5 of its 21 are missed through an SFU without a recording. With one, 13, 9 and 7 are. Five results of the three
 seeds changed from met to missed on the narrow satellite link (8 calls), and two others changed, one each way, among the rest.
@@ -50,6 +50,29 @@ With 90 calls on that link the mean excess freeze was 1.34 s without and 1.38 s 
 Delaying the SFU's keyframe request until 5 s without a gap gave 0.81 s there. That is one seed of a long-tailed measure, so it was not adopted.
 
 `regional-flap` with 50 calls, of which 46 lose their link, met all 15 goals with and without the recording: the largest excess freeze was 0.060 and 0.075 s.
+
+## The cause of the 2 to 4%
+
+Each suspect was removed in turn, with 12 calls on the AT&T trace and seed 1, on virtual time.
+
+| Variant | Mean video rate, kbit/s |
+|---|---|
+| Not recorded; recorded | 774; 754 |
+| Without the device's buffer | 756 |
+| Without the recording among the SFU's viewers | 754 |
+| Without the periodic status | **772** |
+| After the fix: not recorded; recorded | 779; 781 |
+
+Without the keyframe requests, 20 such calls had 766, 780 and 734 kbit/s on seeds 1 to 3, against 768, 776 and 736 with them.
+The status has about 100 bytes and travels downlink. But the device confirms it, and any message record gave its route the short queue and the small bursts that keep a pointer responsive.
+A receipt every 2 s renewed that for the whole call. Receipts no longer count, in any call.
+
+## The pictures behind the keyframe that ends an outage
+
+In four outages of 60 s in Chromium, the camera delivered 900 pictures each, and 0, 0, 3 and 1 were missing, all in the last 0.2 s. Go loses the same ones, and its test allowed for them.
+The live video returns with a keyframe from just before the link's return, and then skips pictures, which cannot be inserted between live frames.
+The SFU now begins its next durable interval only at a keyframe that it requests 3 s after the gap, and the assembly omits a live run that uploads cover.
+The price is 3 s more of upload for each gap, and one keyframe after an outage. In `regional-flap` with 86 calls, the excess freezes of seeds 1 to 3 were identical with and without this rule.
 
 ## Mistakes
 

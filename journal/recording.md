@@ -51,8 +51,20 @@ The assembly gives all estimates within 2 s the first one's value. A wrong guess
 
 ## Speech
 
-Players play one audio track, and mixing needs an Opus decoder and encoder, for which no well-kept pure Go library was known. The first track therefore selects packets with the SFU's own rule for a
-listener with one slot, and each speaker also has a track. The cost is that overlapping speech is not in the first track. Gaps are filled with Opus's silent packet, so that a player that ignores timestamps stays in step.
+Players play one audio track, and mixing needs an Opus decoder and encoder. At first no well-kept pure Go library was known, so the first track selected packets with the SFU's own rule for a
+listener with one slot, and lacked overlapping speech. `pion/opus` v0.2.0 has both, without cgo or further dependencies, from the project whose WebRTC stack is already in use. The first track is now the mix.
+Each speaker keeps a track with the original packets. Gaps are filled with Opus's silent packet, so that a player that ignores timestamps stays in step.
+
+| `pion/opus`, on one core, with synthesized speech from libopus at 16 and 24 kbit/s | Result |
+|---|---|
+| Decoding | 295 to 347 times real time |
+| Encoding, at the complexities 0, 2 and 5 | 101 to 130 times real time, without a trend |
+| Signal-to-noise ratio of the second encoding | 23 dB at 32 kbit/s, and 26 dB at 48 |
+| 496,806 random packets | No panic and no invalid sample. The mixer still recovers from one, because it runs in a signaling node |
+
+A file takes up to three passes, so the first keeps its mixed packets for the others. An hour with two speakers still takes 56 s instead of 17 s, and 61 MB instead of 32.
+Mixing only where speakers overlap would save the encoder's part, and was not built: each switch between two encoders' packets disturbs the decoder.
+Floating-point results may differ between processors, so a node that finds another's file now takes the manifest's hash from that file.
 
 ## Containers
 
