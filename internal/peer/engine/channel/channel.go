@@ -166,6 +166,9 @@ func (c *Channel) HandleSocketClose(now time.Duration, id SocketID, cause string
 // HandleMessage handles the channel's part of message, and may move records and a reply to a later one.
 // It returns false if the message comes from a socket that has been replaced.
 func (c *Channel) HandleMessage(now time.Duration, id SocketID, message *wire.ServerMessage) bool {
+	if id == c.replacedID && c.socket.id == 0 && c.socket.wasShed && message.Welcome != nil && message.Error == nil {
+		c.handleRegistryReturn(now)
+	}
 	if c.handleProbeMessage(now, id, message) || id != c.socket.id {
 		return false
 	}

@@ -94,6 +94,21 @@ func (c *Channel) handleRefusal(now time.Duration, refusal *wire.SocketError) {
 	}
 }
 
+// handleRegistryReturn takes the welcome by which a node that has shed the instance says that it has a leader again.
+// The backoff and the list of isolated regions date from the outage, and could leave only failed nodes to dial.
+func (c *Channel) handleRegistryReturn(now time.Duration) {
+	c.socket.wasShed, c.socket.nodeUnavailable, c.regions.isolated = false, false, nil
+	c.backoff.endHold()
+	c.nodes.continueWith(c.socket.nodeURL)
+	// Every peer of that node gets the welcome at once, so those that wait for nothing dial later.
+	interval := slowDialInterval
+	if len(c.requests) > 0 || c.media.state != MediaFlowing {
+		interval = dialInterval
+	}
+	c.dials.nextAt = now + time.Duration(c.random.Int64N(int64(interval)))
+	c.refusals.retryAt = min(c.refusals.retryAt, now)
+}
+
 // dialNextNode follows a refusal that another node may not repeat.
 func (c *Channel) dialNextNode(now time.Duration) {
 	// Overlapping dials to the following nodes were cancelled, so those are still untried.

@@ -60,3 +60,21 @@ func TestPeerThatEveryNodeShedsDialsRarely(t *testing.T) {
 	}
 	require.InDelta(t, 160, (f.now - startedAt).Seconds(), 40)
 }
+
+func TestShedPeerReturnsSoonToANodeWhoseRegistryAnswersAgain(t *testing.T) {
+	for state, maxDelay := range map[channel.MediaState]time.Duration{
+		channel.MediaFlowing: 2 * time.Second, channel.MediaTransferring: 600 * time.Millisecond,
+	} {
+		f := newFlowingFixture()
+		f.SetMedia(f.now, state, "wifi")
+		nodeURL, id := f.advanceUntilDial(), f.getLastDialID()
+		f.HandleSocketOpen(f.now, id, "wifi")
+		refusal := &wire.SocketError{Code: wire.ErrorCode_NODE_OVERLOADED, RetryAfterMs: 999, KeepsSocket: true}
+		f.HandleMessage(f.now, id, &wire.ServerMessage{Error: refusal})
+
+		startedAt := f.now
+		require.False(t, f.HandleMessage(f.now, id, &wire.ServerMessage{Welcome: new(wire.Welcome)}))
+		require.Equal(t, nodeURL, f.advanceUntilDial())
+		require.LessOrEqual(t, f.now-startedAt, maxDelay)
+	}
+}

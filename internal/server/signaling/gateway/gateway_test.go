@@ -221,6 +221,24 @@ func TestPartitionedGatewaySendsItsPeersAway(t *testing.T) {
 	p.requireRefused("registry")
 }
 
+func TestShedPeerIsToldOnceThatTheRegistryAnswersAgain(t *testing.T) {
+	f := newFixture(t, Config{})
+	p := f.connectPeer()
+	p.socket.identity.ReportsStartTime = true
+	p.sendMessage(&wire.ClientMessage{Report: &wire.Report{Epoch: 1}})
+	f.HandleLeaderChange(0, 0)
+	f.advanceTime(attachTimeout)
+	require.True(t, p.getLastMessage().Error.GetKeepsSocket())
+
+	p.received = nil
+	f.HandleLeaderChange(0, firstLeader)
+	for range 2 {
+		f.HandleDelivery(firstLeader, &nodewire.Delivery{SocketId: p.socket.id, Attached: true})
+	}
+	require.Len(t, p.received, 1)
+	require.NotNil(t, p.getLastMessage().Welcome)
+}
+
 func TestUrgentRequestSendsOnlyItsSocketsBatchedSaves(t *testing.T) {
 	f := newFixture(t, Config{})
 	urgent, other := f.connectPeer(), f.connectPeer()

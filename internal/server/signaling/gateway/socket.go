@@ -242,6 +242,10 @@ func (g *Gateway) allowHello(isResume bool, now time.Time) bool {
 
 func (s *Socket) handleDelivery(from mesh.NodeID, delivery *nodewire.Delivery) {
 	if delivery.Attached && from == s.route.leader {
+		if s.isShed && s.attachment != nil {
+			// The peer waits between its dials, until it learns that the registry answers again.
+			s.sendMessage(&wire.ServerMessage{Welcome: s.gateway.welcome})
+		}
 		s.attachment, s.isAttached, s.route.acceptsRenewals = nil, true, delivery.AcceptsRenewals
 	}
 	if delivery.NeedsAttachment {
