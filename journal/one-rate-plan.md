@@ -28,6 +28,7 @@ frames are planned as beside a file of the same session. The file's own estimato
 | One plan whatever the links | A viewer on 600 kbit/s cut the file on 8 Mbit/s from 6,849 to 220. The legs now stay apart if the file's link rate is over twice the video's |
 | One plan whatever the media | One frame a second cannot measure the segments between frames: 4,541 instead of 7,249. It now needs four plans a second |
 
+With real processes at 600 kbit/s (`BenchmarkStoredUploadBesideDirectLeg`, one run), the video now gets 353 of a session's 363 kbit/s, instead of 259.
 On a fading link the file's own estimator still costs it up to 45% of its rate in one session.
 
 ## The rate after an SFU's death
