@@ -66,6 +66,9 @@ func (e *Engine) HandlePathFailure(now time.Duration, path wire.PathID, cause st
 	}
 }
 
+// IsLinkFading reports whether the link of the best route is likely to hold its packets for a while.
+func (e *Engine) IsLinkFading() bool { return e.delivery.IsFading }
+
 // SetUplinkCost replaces the cost that the transport gives the routes of uplink.
 func (e *Engine) SetUplinkCost(now time.Duration, uplink string, cost wire.UplinkCost) {
 	e.plane.SetUplinkCost(now, uplink, cost)

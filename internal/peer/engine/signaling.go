@@ -193,6 +193,9 @@ func (e *Engine) handlePeer(peer *wire.Peer) {
 func (e *Engine) advanceChannel() time.Duration {
 	media := e.getMediaState()
 	e.channel.SetMedia(e.now, media.ConsiderFade(e.delivery.IsFading, e.now-e.delivery.ReceivedAt), e.delivery.Uplink)
+	if e.delivery.IsFading && !probe.IsRecent(e.now, e.delivery.ReachedAt+e.delivery.RoundTrip) {
+		e.channel.HandleHeldLink(e.now)
+	}
 	isLinkScarce := e.delivery.IsScarce && probe.IsRecent(e.now, e.delivery.ReceivedAt)
 	e.channel.SetLinkScarce(isLinkScarce)
 	e.signals.SetLinkScarce(isLinkScarce)

@@ -1,6 +1,6 @@
 // The part of the WebAssembly module's interface for paths, routes and datagrams.
 
-import type { Carrier, PathKind, RouteProtocol, UplinkCost } from "../types.js";
+import type { Carrier, PathKind, RouteProtocol, Statistics, UplinkCost } from "../types.js";
 
 export interface PathConfig {
   id: number;
@@ -24,7 +24,16 @@ export interface RouteFailure {
   cause: string;
 }
 
+/** What the worker knows about the link of the best route. */
+export interface LinkState extends Pick<Statistics, "estimate" | "roundTrip"> {
+  /** The least time in which a WebSocket has opened; 0 before the first. */
+  dialMs: number;
+  isFading: boolean;
+}
+
 export interface PathInputs {
+  /** Whether the link of the best route is likely to hold its packets for a while. */
+  isLinkFading(): boolean;
   descriptionChanged(pathId: number, sdp: string, iceUfrag: string, icePassword: string): void;
   routeOpened(pathId: number, routeId: number, properties: RouteProperties): void;
   routeVerified(pathId: number, routeId: number): void;

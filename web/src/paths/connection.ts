@@ -34,6 +34,8 @@ export interface ConnectionOptions {
   publishDescription(): void;
   /** Called when the connection has gained or lost its link. */
   handleStateChange(): void;
+  /** Called when the other end has closed the DTLS session. */
+  handleRemoteClosure(): void;
   /** Whether the path's primary connection has failed, and no other has a link. */
   isPathLost(): boolean;
   replaceConnection(): void;
@@ -70,6 +72,8 @@ export class Connection {
   isClosed: boolean = false;
   /** A candidate of a newer remote generation would replace the working pair of the same address. */
   private ignoresCandidates: boolean = false;
+  /** Is true from the start of a gathering under the same credentials until its first candidate. */
+  private isRegathering: boolean = false;
   private remote: Description | undefined;
   private readonly connection: RTCPeerConnection;
   private readonly source: LaneSource;
@@ -240,7 +244,12 @@ export class Connection {
     } else {
       await this.applyRemoteSdp("offer", remote);
     }
-    this.connection.sctp?.transport.iceTransport.addEventListener("selectedcandidatepairchange", this.reportRoute);
+    this.connection.sctp?.transport.iceTransport.addEventListener("selectedcandidatepairchange", this.handlePairChange);
+    if (this.connection.sctp) this.connection.sctp.transport.onstatechange = (): void => this.reportRemoteClosure();
+  }
+
+  private reportRemoteClosure(): void {
+    if (!this.isClosed && this.connection.sctp?.transport.state === "closed") this.options.handleRemoteClosure();
   }
 
   /** A Go peer never changes its credentials. Between browsers, either both can keep theirs or neither does. */
@@ -285,6 +294,7 @@ export class Connection {
     const { connection, local } = this;
     const { configuration, isPeerReflexive } = this.options;
     const isField = this.context.role === "field";
+    this.isRegathering = true;
     // The discarded restart must open no host socket.
     if (isField) connection.setConfiguration({ ...configuration, iceTransportPolicy: "relay", iceServers: [] });
     await connection.setLocalDescription(await connection.createOffer({ iceRestart: true }));
@@ -347,6 +357,7 @@ export class Connection {
   private addLocalCandidate({ candidate, usernameFragment }: RTCIceCandidate): void {
     const isCurrent = !usernameFragment || usernameFragment === this.local?.ufrag;
     if (!isCurrent || !/^\S+ 1 udp /i.test(candidate)) return;
+    this.isRegathering = false;
     this.local?.candidates.push(candidate);
     if (candidate.includes(" typ srflx")) this.setup.reflexiveAt ??= performance.now();
     else this.socketCount++;
@@ -368,6 +379,11 @@ export class Connection {
       .addIceCandidate({ candidate: `candidate:${candidate}`, sdpMLineIndex: 0 })
       .catch((error: unknown): void => console.warn(`galewright: cannot use candidate ${candidate}:`, error));
   }
+
+  /** Chromium also announces the old pair when it gathers again, which is no sign that the link has returned. */
+  private readonly handlePairChange = (): void => {
+    if (!this.isRegathering) this.reportRoute();
+  };
 
   private readonly reportRoute = (): void =>
     this.enqueueCall(async (): Promise<void> => {

@@ -11,6 +11,7 @@ import {
 import { buildConfiguration, CONNECTION_KINDS, type ConnectionKind } from "./configuration.js";
 import { Connection, reportPathFailure, type ConnectionContext } from "./connection.js";
 import { formatDescriptions, parseDescriptions, type Description } from "./description.js";
+import { LinkMonitor, NARROW_LINK_RATE } from "./link-monitor.js";
 
 /** An allocation over TLS takes four round trips, and a whole stream connection ten. */
 const ALLOCATION_TIMEOUT_MS = 4000;
@@ -21,10 +22,12 @@ const COMMON_FAILURE_INTERVAL_MS = 3000;
 /** The handshakes of spare connections wait this long after a link's return, which first has a backlog to carry. */
 const REOPENING_DELAY_MS = 4000;
 
-/** Below this estimate, in bit/s, the checks of a stream connection that is slow to open leave no room for speech. */
-const NARROW_LINK_RATE = 150_000;
-/** On such a link, a stream connection that stands by for UDP gets this long to open. */
+/** On a narrow link, a stream connection that stands by for UDP gets this long to open. */
 const NARROW_SETUP_TIMEOUT_MS = 8000;
+/** On a link that may be narrow, the primary connection gets this long to open before any other competes with it. */
+const PRIMARY_SETUP_TIMEOUT_MS = 5000;
+/** It gets only this long unless the relay has answered both ends over UDP, which took up to 0.8 s at 64 kbit/s. */
+const UDP_ANSWER_TIMEOUT_MS = 1200;
 
 /** The peer connections of one granted path. The field peer states how many it needs, and the expert offers them. */
 export class Path {
@@ -36,6 +39,8 @@ export class Path {
   private remotePayload: string = "";
   /** Whether the field peer leaves the expert's next stream connection unanswered, in which state it sends nothing. */
   private isStreamPostponed: boolean = false;
+  /** Whether the field peer has left offers unanswered, because the link may be narrow. */
+  private hasDeferredSpares: boolean = false;
   private publishedPayload: string = "";
   private addsAllocation: boolean;
 
@@ -43,6 +48,7 @@ export class Path {
     private readonly context: ConnectionContext,
     private readonly config: PathConfig,
     private readonly fallback: AllocationFallback = new AllocationFallback(),
+    private readonly link: LinkMonitor = new LinkMonitor(),
   ) {
     this.addsAllocation = fallback.isRecent(performance.now());
     // The field peer's connection then has its certificate when the offer arrives.
@@ -56,7 +62,8 @@ export class Path {
     const requestedCount = Math.max(descriptions[0]?.connectionCount ?? 0, this.getMinConnectionCount());
     const isField = this.context.role === "field";
     this.suspendsSpares = descriptions[0]?.suspendsSpares ?? false;
-    this.openConnections(isField ? descriptions.length : requestedCount);
+    this.hasDeferredSpares = isField && this.defersSpares();
+    if (!this.hasDeferredSpares) this.openConnections(isField ? descriptions.length : requestedCount);
     for (const [index, description] of descriptions.slice(0, this.connections.length).entries()) {
       if (description.replacementCount !== this.replacementCounts[index]) {
         // The expert waits for the answer to its newest connection.
@@ -92,6 +99,29 @@ export class Path {
   close(): void {
     this.isClosed = true;
     for (const connection of this.connections) connection.close();
+  }
+
+  /** Answers the deferred offers once nothing defers them. */
+  resumeSpares(): void {
+    if (this.hasDeferredSpares && !this.defersSpares()) this.setRemoteDescription(this.remotePayload);
+  }
+
+  /** Closes the connections for which the roaming one stands in, before a pause makes Chromium check them rapidly. */
+  closeSpares(): void {
+    const roaming = this.findSubstitute();
+    if (!roaming?.isConnected) return;
+    for (const spare of this.connections) if (spare !== roaming && !spare.isClosed) spare.close();
+  }
+
+  /** Whether the first connection stays the only one, because the link may be narrow and UDP seems to work. */
+  private defersSpares(): boolean {
+    const [primary] = this.connections;
+    if (!primary || this.connections.length > 1 || !this.link.mayBeNarrow()) return false;
+    // A second interface may be faster, and only the last connection finds it.
+    if (this.config.kind === "direct" || !this.config.isRemoteBrowser || this.interfaceCount > 1) return false;
+    if (primary.hasConnected) return primary.isConnected;
+    const hasUdp = primary.setup.reflexiveAt !== undefined && primary.setup.remoteCandidateAt !== undefined;
+    return performance.now() - primary.createdAt < (hasUdp ? PRIMARY_SETUP_TIMEOUT_MS : UDP_ANSWER_TIMEOUT_MS);
   }
 
   private allocateIfUnanswered(): void {
@@ -146,9 +176,16 @@ export class Path {
     }
   }
 
+  /** The other peer has seen a pause of its own direction. This end's checks would fill that direction. */
+  private followClosure(index: number): void {
+    const [roaming, spare] = [this.findSubstitute(), this.connections[index]];
+    if (roaming && spare !== roaming && this.link.handleSilence(performance.now(), Infinity)) spare?.close();
+  }
+
   private reopenSpares(): void {
     const roaming = this.connections[CONNECTION_KINDS.indexOf("roaming")];
     if (!roaming?.isConnected || performance.now() - roaming.changedAt < REOPENING_DELAY_MS) return;
+    if (this.link.expectsLongPause(performance.now())) return;
     for (const spare of this.connections) if (spare.isClosed) spare.options.replaceConnection();
   }
 
@@ -171,8 +208,12 @@ export class Path {
       isStandby,
       isPeerReflexive: config.kind === "relay" && (kind === "primary" || kind === "roaming"),
       isUnbound: context.role === "field" && kind === "roaming" && !context.isStandardsOnly,
-      publishDescription: (): void => this.publishDescriptions(),
+      publishDescription: (): void => {
+        // The expert learns a roaming address from checks. The description would only queue, and make the socket suspect.
+        if (!this.link.isFading() || !this.connections[index]?.canRoam()) this.publishDescriptions();
+      },
       handleStateChange: (): void => this.suspendSpares(),
+      handleRemoteClosure: (): void => this.followClosure(index),
       isPathLost: (): boolean => this.isLost(),
       replaceConnection: (): void => this.openConnection(index, replacementCount + 1),
     });
@@ -199,7 +240,7 @@ export class Path {
     if (!this.config.isRemoteBrowser) return this.getMinConnectionCount();
     this.interfaceCount = Math.max(this.interfaceCount, countInterfaces(this.connections[0]?.local?.candidates ?? []));
     // The further UDP connections wait for the first, so that their setup does not delay the first picture.
-    const usableCount = this.connections[0]?.hasConnected ? this.interfaceCount : 0;
+    const usableCount = this.connections[0]?.hasConnected && !this.hasDeferredSpares ? this.interfaceCount : 0;
     const lastKind = (["stream", "roaming"] as const)[usableCount] ?? "alternate";
     return CONNECTION_KINDS.indexOf(lastKind) + 1;
   }

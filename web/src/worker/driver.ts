@@ -1,6 +1,7 @@
 import { proxy, type ProxyMarked, type Remote } from "comlink";
 import { LinkSet } from "../carrier/link-set.js";
 import { formatNodeUrl } from "../doctor/endpoints.js";
+import type { LinkState } from "../engine-api/paths.js";
 import { WorkerAudio } from "../media/audio-worker.js";
 import { WorkerVideo } from "../media/worker-video.js";
 import type { Engine, EngineConfig, PageApi, RouteFailure, Setting } from "../engine-module.js";
@@ -12,6 +13,7 @@ import { formatSubprotocols, selectEarlyUrl } from "./early-hello.js";
 import { EngineLoop, loadEngineModule } from "./engine-loop.js";
 import { WorkerHost } from "./host.js";
 import { MAX_BUFFER_SIZE } from "./recording-buffer.js";
+import type { SocketDialer } from "./socket-dialer.js";
 import { StateWriter } from "./state-writer.js";
 import { StoreSupervisor } from "./store-supervisor.js";
 
@@ -32,6 +34,7 @@ export class EngineDriver {
   readonly links: LinkSet & ProxyMarked;
   video!: WorkerVideo & ProxyMarked;
   audio!: WorkerAudio & ProxyMarked;
+  private dialer!: SocketDialer;
   private stateWriter!: StateWriter;
   private hasFallback: boolean = false;
   private readonly enterEngine = (): Engine => this.loop.enterEngine();
@@ -54,6 +57,7 @@ export class EngineDriver {
     const synchronizePicture = audioReceiver.synchronizePicture.bind(audioReceiver);
     this.video = proxy(new WorkerVideo(enterEngine, options.config, page, options.display, synchronizePicture));
     const host = new WorkerHost(enterEngine, page, this.stateWriter, links, this.video, audioReceiver, storage.files);
+    this.dialer = host.dialer;
     const { urls, token } = options.config;
     const firstUrl = selectEarlyUrl(urls);
     const instanceId = crypto.getRandomValues(new Uint8Array(8));
@@ -114,6 +118,11 @@ export class EngineDriver {
 
   getStatistics(): Statistics {
     return { ...this.enterEngine().getStatistics(), ...this.video.getSize() };
+  }
+
+  getLinkState(): LinkState {
+    const { estimate, roundTrip } = this.enterEngine().getStatistics();
+    return { dialMs: this.dialer.minDialMs, estimate, roundTrip, isFading: this.enterEngine().isLinkFading() };
   }
 
   sendMessage(topic: string, data: Uint8Array, latestValue: boolean): void {

@@ -13,7 +13,7 @@ import type { StateWriter } from "./state-writer.js";
 /** Performs the engine's I/O on WebSockets and the stored state. */
 export class WorkerHost implements EngineHost {
   readonly recording: RecordingBuffer;
-  private readonly dialer = new SocketDialer();
+  readonly dialer = new SocketDialer();
   private readonly sockets = new Map<number, SignalingSocket>();
   private readonly rendezvousLinks = new Map<number, RendezvousLink>();
   private earlySocket: WebSocket | undefined;
@@ -37,6 +37,7 @@ export class WorkerHost implements EngineHost {
   dialEarly(url: string, subprotocols: string[]): void {
     try {
       this.earlySocket = new WebSocket(url, subprotocols);
+      this.dialer.measureDial(this.earlySocket);
       this.earlySocket.binaryType = "arraybuffer";
       this.earlySocket.onmessage = (event: MessageEvent<ArrayBuffer>): void => void this.earlyMessages.push(event);
     } catch (error: unknown) {

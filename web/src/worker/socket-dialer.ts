@@ -57,6 +57,8 @@ class ProbedSocket implements SignalingSocket {
 
 /** Dials the WebSockets of one engine, and keeps its failed dials few. */
 export class SocketDialer {
+  /** The least time in which a socket has opened; 0 before the first. */
+  minDialMs: number = 0;
   private successTimes: number[] = [];
   private failureTimes: number[] = [];
   private readonly answerTimes = new Map<string, number>();
@@ -69,6 +71,14 @@ export class SocketDialer {
     return new ProbedSocket(url, (): WebSocket => {
       this.answerTimes.set(url, performance.now());
       return this.openSocket(url);
+    });
+  }
+
+  /** Takes a socket whose dial has just begun. */
+  measureDial(socket: WebSocket): void {
+    const dialedAt = performance.now();
+    socket.addEventListener("open", (): void => {
+      this.minDialMs = Math.min(this.minDialMs || Infinity, performance.now() - dialedAt);
     });
   }
 
@@ -88,6 +98,7 @@ export class SocketDialer {
   private openSocket(url: string): WebSocket {
     const socket = new WebSocket(url);
     this.dialedAt = performance.now();
+    this.measureDial(socket);
     const recordFailure = (): void => void this.failureTimes.push(performance.now());
     socket.addEventListener("close", recordFailure);
     socket.addEventListener("open", (): void => {

@@ -7,6 +7,7 @@ import { bundlePageScript, Environment, PARALLEL } from "../support/environment.
 import { DISABLE_LANES_SCRIPT, measureFreeze, UDP_BLOCKED, waitForFreshVideo } from "../support/faults.js";
 import { SERVER_ADDRESSES } from "../support/network.js";
 import { waitUntil } from "../support/process.js";
+import { waitForExpression } from "../support/sdk-page.js";
 
 const FILE_SIZE = 10_000_000;
 const PROXY_PORT = 3128;
@@ -89,6 +90,9 @@ void describe("routes", PARALLEL, (): void => {
         const { network } = environment;
         const { field, expert } = await joinThroughRelay(environment);
         const { page } = expert;
+        // After a slow dial, the roaming connection is created only once the link has proved wide.
+        await waitForExpression(field.page, 'document.querySelector("head > iframe") !== null');
+        await waitForFreshVideo(page);
         await network.dropPackets("meta l4proto tcp");
         for (let changeCount = 0; changeCount < 2; changeCount++) {
           await network.rebindNat();

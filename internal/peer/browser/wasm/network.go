@@ -81,7 +81,8 @@ func (p *peer) listPathMethods() methodTable {
 				Remote:   failure.Get("remote").String(), Cause: failure.Get("cause").String(),
 			})
 		},
-		"pathFailed": func(c call) { p.engine.HandlePathFailure(c.now, c.getPath(), c.arguments[1].String()) },
+		"pathFailed":   func(c call) { p.engine.HandlePathFailure(c.now, c.getPath(), c.arguments[1].String()) },
+		"isLinkFading": func(call) any { return p.engine.IsLinkFading() },
 	}
 }
 

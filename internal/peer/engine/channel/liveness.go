@@ -123,6 +123,9 @@ func (c *Channel) getPongDeadline() time.Duration {
 	if c.socket.pageAt != 0 {
 		startAt = max(startAt, c.socket.pageAt+pageTimeout)
 	}
+	if c.media.state.isFlowing() && c.getSuspectSince() == 0 {
+		startAt = max(startAt, min(c.media.heldAt, startAt+maxHeldPongTime))
+	}
 	return startAt + 2*c.socket.roundTrip + c.getMargin()
 }
 

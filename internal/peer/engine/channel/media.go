@@ -15,6 +15,8 @@ const (
 	migrationResetTime = 2 * migrationDelay << maxBackoffDoublings
 	// maxFadePause exceeds nearly all pauses of a cellular link.
 	maxFadePause = 8 * time.Second
+	// maxHeldPongTime bounds the time by which the pauses of a fading link postpone the deadline of one pong.
+	maxHeldPongTime = 15 * time.Second
 	// uplinkCheckInterval limits the pings that changes of the media's uplink cause.
 	uplinkCheckInterval = 500 * time.Millisecond
 )
@@ -49,6 +51,8 @@ type mediaState struct {
 	state MediaState
 	// isScarce is the argument of SetLinkScarce.
 	isScarce bool
+	// heldAt is the newest argument of HandleHeldLink, or 0.
+	heldAt time.Duration
 	// uplink is that of the best route, since changedAt.
 	uplink    string
 	changedAt time.Duration
@@ -77,6 +81,9 @@ func (c *Channel) SetMedia(now time.Duration, state MediaState, uplink string) {
 // SetLinkScarce states whether the other peer is heard on a link that is steadily slow. A late pong
 // is then more likely in a queue than lost, and the handshakes of new sockets would fill that queue.
 func (c *Channel) SetLinkScarce(isScarce bool) { c.media.isScarce = isScarce }
+
+// HandleHeldLink reports that a fading link is holding the media's packets. It then holds a ping or its pong too.
+func (c *Channel) HandleHeldLink(now time.Duration) { c.media.heldAt = now }
 
 func (c *Channel) isOffMediaUplink() bool {
 	return c.socket.uplink != "" && c.media.uplink != "" && c.socket.uplink != c.media.uplink
