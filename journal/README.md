@@ -44,6 +44,8 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Congestion collapse after a fall to 64 kbit/s](narrow-link-collapse.md)
 - [Fades, runs of loss and speech at 64 kbit/s](fades-and-loss-runs.md)
 - [Fading links](fading-links.md)
+- [Spare connections on bad links](spare-connections.md)
+- [Deep fades in a browser](deep-fades.md)
 - [One budget for each uplink](uplink-budget.md)
 - [A thumbnail from its own encoding](thumbnail.md)
 - [The estimator of a route](route-estimator.md)

@@ -174,6 +174,7 @@ func New(now time.Duration, config Config, output Output) (*Engine, error) {
 		MinVideoBitrate: config.Video.MinBitrate, MaxVideoBitrate: config.Video.MaxBitrate,
 		MaxAudioDelay: config.MaxAudioDelay, GetPossibleSleep: config.GetPossibleSleep,
 		AllowThumbnail: config.Video.allowsThumbnail, AllocateDatagram: config.AllocateDatagram,
+		LimitsDeepFades: config.Instance.IsBrowser,
 		PreferSharpness: config.Video.PreferSharpness, DisableStandbyRepair: config.Tuning.Policy != nil,
 	})
 	if config.Tuning.Policy == nil {

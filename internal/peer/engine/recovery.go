@@ -80,7 +80,8 @@ func (e *Engine) describeContact() recovery.Contact {
 		HeardAt:    max(e.delivery.ReceivedAt, e.channel.GetHeardAt()) - e.delivery.ReturnQueueDelay,
 		ReceivedAt: e.delivery.ReceivedAt, Signaling: e.signals.GetActivity(),
 		AnsweredAt: e.delivery.AnsweredAt, ReachedAt: e.delivery.ReachedAt,
-		IsFading: e.delivery.IsFading, SendsWithoutFeedback: e.plane.SendsWithoutFeedback(), HasPictures: e.tracks.HasPictures(e.now),
+		IsFading: e.delivery.IsFading, IsInDeepFade: e.delivery.IsInDeepFade,
+		SendsWithoutFeedback: e.plane.SendsWithoutFeedback(), HasPictures: e.tracks.HasPictures(e.now),
 	}
 }
 

@@ -230,6 +230,7 @@ func (p *Plane) GetDelivery(now time.Duration) Delivery {
 		delivery.Route, delivery.Uplink = best.Key, best.GetUplink()
 		delivery.RoundTrip, delivery.QueueDelay = best.GetDelays()
 		delivery.IsNarrow, delivery.IsScarce = best.IsNarrow(now) || best.HasNarrowReturn(now), p.routes.IsScarce(now)
+		delivery.IsInDeepFade = delivery.IsFading && p.isInDeepFade(best)
 		delivery.ReturnQueueDelay = best.Estimator.GetReturnQueue()
 	}
 	return delivery

@@ -4,6 +4,7 @@ package dataplane
 // Large frames are therefore a risk, and small ones rarely are. journal/fading-links.md has the measurements.
 
 import (
+	"math"
 	"time"
 
 	"github.com/galewright/galewright/internal/peer/engine/dataplane/route"
@@ -24,11 +25,23 @@ const (
 	minSharedSpeechGain = 4
 )
 
+// In a deep fade, only thumbnails leave after maxDeepFadeUnreportedTime without a report. For
+// deepFadeCautionTime after each pause, frames get at most deepFadeRate, in bits per second.
+const (
+	maxDeepFadeUnreportedTime = 200 * time.Millisecond
+	deepFadeCautionTime       = 2 * time.Second
+	deepFadeRate              = 80_000
+)
+
 // adaptRateToFades returns the video's rate on best, given the rate that suits a steady link.
 func (p *Plane) adaptRateToFades(best *route.Route, rate float64) float64 {
 	track := p.tracks.getMain()
 	if track.forwarder != nil || !p.routes.IsFading(p.now) {
 		return rate
+	}
+	limit := p.getDeepFadeLimit(best)
+	if rate = min(rate, limit); limit == 0 {
+		return 0
 	}
 	if best.HasJustPaused(p.now) {
 		rate = min(rate, max(float64(track.limits.MinBitrate), resumedVideoShare*rate))
@@ -39,6 +52,24 @@ func (p *Plane) adaptRateToFades(best *route.Route, rate float64) float64 {
 		rate = max(rate, movingFrameShare*float64(floor))
 	}
 	return rate
+}
+
+func (p *Plane) isInDeepFade(best *route.Route) bool {
+	return p.config.LimitsDeepFades && best.PausesOften(p.now)
+}
+
+// getDeepFadeLimit returns the highest rate of the main encoding on best, which is infinite outside a deep fade.
+func (p *Plane) getDeepFadeLimit(best *route.Route) float64 {
+	switch {
+	case !p.isInDeepFade(best) || !p.tracks.getMain().thumbnail.planner.IsActive(p.now):
+		return math.Inf(1)
+	case best.GetUnreportedTime(p.now) > maxDeepFadeUnreportedTime:
+		return 0
+	case best.GetResumedTime(p.now) < deepFadeCautionTime:
+		return deepFadeRate
+	default:
+		return math.Inf(1)
+	}
 }
 
 // getUnknownTime returns video.Budget.UnreportedTime. The queue of a fading link's reports is no reason to skip frames.

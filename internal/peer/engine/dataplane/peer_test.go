@@ -98,7 +98,7 @@ func (p *peer) startInstance() {
 		storage.Close()
 	})
 	config := dataplane.Config{Role: p.role, MinVideoBitrate: p.session.minBitrate, MaxVideoBitrate: p.session.maxBitrate}
-	config.AllowThumbnail = p.session.allowsThumbnail
+	config.AllowThumbnail, config.LimitsDeepFades = p.session.allowsThumbnail, p.session.limitsDeepFades
 	config.BuildControl = func(time.Duration) []byte { return heartbeat }
 	started := &instance{plane: dataplane.New(config), executor: executor}
 	handleTimer := func() {

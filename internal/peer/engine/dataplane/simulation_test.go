@@ -60,12 +60,13 @@ type simulation struct {
 	// minBitrate and maxBitrate bound the video of the sessions that start from now on.
 	minBitrate, maxBitrate wire.Bitrate
 	allowsThumbnail        bool
+	limitsDeepFades        bool
 	// If isRelayed is true, both paths of those sessions cross a relay.
 	isRelayed bool
 }
 
 func newSimulation(tb testing.TB, seed uint64) *simulation {
-	return &simulation{tb, virtualtime.NewScheduler(seed), seed, minVideoBitrate, maxVideoBitrate, false, false}
+	return &simulation{tb, virtualtime.NewScheduler(seed), seed, minVideoBitrate, maxVideoBitrate, false, false, false}
 }
 
 func (s *simulation) requireNoError(err error) {

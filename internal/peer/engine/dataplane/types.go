@@ -16,6 +16,10 @@ type Config struct {
 	// These are the TrackLimits of the camera.
 	MinVideoBitrate, MaxVideoBitrate wire.Bitrate
 	AllowThumbnail, PreferSharpness  bool
+	// LimitsDeepFades withholds most frames of a track with thumbnails while its link pauses again and again. It is for a
+	// browser, whose encoder cannot shrink a frame at once and whose checks fill the same queue. With an encoder that follows
+	// its plans, it would only prolong the time below half the frame rate (journal/deep-fades.md).
+	LimitsDeepFades bool
 	// MaxAudioDelay bounds how long the other peer keeps speech for this one; 0 for wire.DefaultAudioDelay.
 	MaxAudioDelay time.Duration
 	// DisableStandbyRepair leaves only probes on the paths that are not in use. It is off because each loss of
@@ -81,6 +85,8 @@ type Delivery struct {
 	IsInterrupted bool
 	// IsFading is true while the link of that route is likely to hold its packets for a while.
 	IsFading bool
+	// IsInDeepFade is true while that link pauses again and again, with Config.LimitsDeepFades.
+	IsInDeepFade bool
 	// IsScarce is true while that link is steadily slow, so that signaling must spare it.
 	IsScarce bool
 	// IsNarrow is true while that route is so slow and full, in either direction, that the handshakes of a new path would displace speech.

@@ -20,6 +20,8 @@ type Contact struct {
 	Signaling probe.Activity
 	// IsFading is true if the link holds its packets for a while, in either direction.
 	IsFading bool
+	// IsInDeepFade is true if it does so again and again, so that one prompt answer says nothing about the next.
+	IsInDeepFade bool
 	// SendsWithoutFeedback is true if the field peer sends video during an outage. HasPictures is true while some arrive.
 	SendsWithoutFeedback, HasPictures bool
 }
@@ -31,12 +33,16 @@ func (m *Machine) CanOpenWait(contact Contact) bool {
 	isAnswering := probe.IsRecent(now, contact.AnsweredAt) && contact.AnsweredAt+control.HeartbeatInterval >= m.GetStallTime()
 	// Signaling may return first. The routes then get one round trip to follow.
 	isSignaling := probe.IsRecent(now, contact.Signaling.LastAt) && now-contact.Signaling.FirstAt > roundTrip
+	// A fading link releases signals and packets together, and either may be the last before its next pause.
+	isSignaling = isSignaling && (!contact.IsFading || contact.Signaling.LastAt > contact.ReceivedAt+control.HeartbeatInterval)
 	switch {
 	case m.previous.IsVideoOff:
 		return true
 	case isSignaling && !probe.IsRecent(now, contact.ReceivedAt):
 		// A fade holds signaling too, so the routes have failed.
 		return true
+	case contact.IsInDeepFade && !m.previous.Sustained:
+		return false
 	case contact.IsFading:
 		// The expert adopts an epoch after this time at the latest. Moving video shows that a longer delay is steady.
 		return isAnswering && (now-contact.ReachedAt <= roundTrip+control.HeartbeatInterval || m.previous.Sustained)

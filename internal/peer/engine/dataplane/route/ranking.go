@@ -55,6 +55,9 @@ func (t *Table) Rank(now time.Duration) {
 			route.GetUnreportedTime(now) > SilenceTimeout/2
 		if route.lateness >= outageTimeout {
 			route.pausedAt = now
+			if route == t.best {
+				route.uplink.pauses.addInstant(now)
+			}
 		}
 		route.delay = max(route.Estimator.GetQueueDelay(), route.Estimator.GetStandingQueue())
 		if route.IsOverdue() {

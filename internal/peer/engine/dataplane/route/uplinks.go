@@ -27,6 +27,7 @@ type uplink struct {
 	// A route that opens before lastingUntil starts at lastingRate.
 	lastingRate  float64
 	lastingUntil time.Duration
+	pauses       pauseMeter
 	// leader is the best ranked route, or nil.
 	leader *Route
 	trial  streamTrial
