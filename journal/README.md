@@ -67,6 +67,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Several video tracks in one session](tracks.md)
 - [The SFU's cost for each viewer](sfu-cost.md)
 - [Group calls in scenarios, the simulation and the checker](group-scenarios.md)
+- [The cold start and the placement of group calls](group-cold-start.md)
 - [Recorded calls in scenarios and the checker](recorded-scenarios.md)
 
 ## Speech
