@@ -21,6 +21,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [A retired standby that still works](retired-standbys.md)
 - [A standby outside the region](remote-standby.md)
 - [A third relay path](third-relay-path.md)
+- [A blackout beside starved relays](starved-relays.md)
 - [Relay tickets and the rendezvous](relay-tickets.md)
 - [Descriptions and file offers without a registry](peer-messages.md)
 - [A late call looks for its short route](late-route-search.md)

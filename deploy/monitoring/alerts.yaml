@@ -154,7 +154,7 @@ groups:
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: Peers find a relay lossy or slow, so calls avoid it. "galewright cluster status" names it. Check its network and CPU
+          summary: A relay is lossy or slow, or keeps pausing, so calls avoid it. "galewright cluster status" names it. Check its network and CPU
       - alert: GalewrightRelayCapacityLow
         expr: sum(rate(galewright_relay_forwarded_bytes_total[5m])) / sum(galewright_relay_egress_limit_bytes_per_second) > 0.7
         for: 10m

@@ -48,7 +48,7 @@ type Status struct {
 	Draining bool
 	// Suspect is true while sessions fail on this relay more than on the others.
 	Suspect bool
-	// Degraded implies Suspect. It is true while peers find the relay lossy or slow, and asks shard leaders to move their sessions.
+	// Degraded implies Suspect. It is true while peers find the relay lossy or slow, or it keeps pausing, and asks shard leaders to move their sessions.
 	Degraded bool
 	// ComplaintCount is the number of sessions that have reported that within [grayfailure.Window].
 	ComplaintCount int
