@@ -83,13 +83,13 @@ func (n *Node) updateSaturation(inputDelay time.Duration) {
 	if m.cpu.GetElapsed() >= saturationWindow {
 		m.isCPUBusy = isCPUBusy(m.cpu.TakeCores(), runtime.GOMAXPROCS(0))
 	}
-	isSaturated := n.gateway.RecordLoad(gateway.Load{InputDelay: inputDelay, IsCPUBusy: m.isCPUBusy})
+	waitingCount := tcp.CountBacklog(n.config.ClientListener) + n.sockets.CountDeferred()
+	isSaturated := n.gateway.RecordLoad(gateway.Load{InputDelay: inputDelay, IsCPUBusy: m.isCPUBusy, WaitingCount: waitingCount})
 	m.nodeDelay.Store(int64(n.gateway.GetNodeDelay()))
 	m.isBacklogged.Store(n.gateway.IsBacklogged())
 	n.replication.SetLoaded(n.gateway.IsLoaded())
 	n.mesh.SetLoaded(n.gateway.IsLoaded() || n.gateway.MayBeStarved())
-	if !n.startup.isOver() &&
-		isReadyForPeers(n.replication.GetStatus(), n.gateway.MayBeStarved(), tcp.CountBacklog(n.config.ClientListener)) {
+	if !n.startup.isOver() && isReadyForPeers(n.replication.GetStatus(), n.gateway.MayBeStarved(), waitingCount) {
 		n.startup.end()
 	}
 	if n.isSaturated.Swap(isSaturated) == isSaturated {

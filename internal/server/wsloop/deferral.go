@@ -3,6 +3,7 @@ package wsloop
 import (
 	"bytes"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +34,8 @@ type deferringListener struct {
 	// deferred is in order of arrival. It and peekBuffer belong to the caller of Accept.
 	deferred   []deferredConn
 	peekBuffer [peekSize]byte
+	// deferredCount is the length of deferred, for other goroutines.
+	deferredCount atomic.Int64
 }
 
 type deferredConn struct {
@@ -51,6 +54,7 @@ func (l *deferringListener) acceptConnection() (conn net.Conn, isDeferrable bool
 			return conn, isDeferrable, nil
 		}
 		l.deferred = append(l.deferred, deferredConn{conn, time.Now()})
+		l.deferredCount.Add(1)
 	}
 	return l.takeOldest(), true, nil
 }
@@ -80,6 +84,7 @@ func (l *deferringListener) hasFreeUnit() bool {
 
 func (l *deferringListener) takeOldest() (conn net.Conn) {
 	conn, l.deferred[0], l.deferred = l.deferred[0].Conn, deferredConn{}, l.deferred[1:]
+	l.deferredCount.Add(-1)
 	l.connections.Release(1)
 	return conn
 }

@@ -39,6 +39,9 @@ type Group struct {
 
 	adoptedCount, openCount, sentByteCount atomic.Int64
 
+	// backlog is nil unless the group serves TLS.
+	backlog atomic.Pointer[deferringListener]
+
 	closeMutex sync.RWMutex // protects isClosed, and orders each adoption before the end of the loops
 	isClosed   bool
 }
@@ -61,6 +64,14 @@ func NewGroup(maxMessageSize int) (*Group, error) {
 
 // GetSentByteCount returns the bytes written to all sockets after their handshakes.
 func (g *Group) GetSentByteCount() int64 { return g.sentByteCount.Load() }
+
+// CountDeferred returns the number of connections of [ServerConfig.DeferrableProtocol] that wait for their handshakes.
+func (g *Group) CountDeferred() int {
+	if backlog := g.backlog.Load(); backlog != nil {
+		return int(backlog.deferredCount.Load())
+	}
+	return 0
+}
 
 // GetLag returns an upper bound on the age of unread input.
 func (g *Group) GetLag() (lag time.Duration) {

@@ -79,6 +79,7 @@ func (g *Group) Serve(ctx context.Context, config ServerConfig) {
 			Listener: config.Listener, protocol: []byte(config.DeferrableProtocol), connections: s.connections,
 			isBacklogged: func() bool { return ctx.Err() == nil && config.IsBacklogged != nil && config.IsBacklogged() },
 		}
+		g.backlog.Store(backlog)
 		defer backlog.closeDeferred()
 		config.Listener = &throttledListener{deferringListener: backlog, ctx: ctx, threads: newKeyExchangeThreads(), startedAt: config.StartedAt}
 	}

@@ -104,6 +104,7 @@ func TestDeferrableHellosFollowTheRestOfTheBacklogInOrder(t *testing.T) {
 			require.Equal(t, expected, indexes[conn.RemoteAddr().String()], name)
 			require.Equal(t, expected%2 == 0, isDeferrable, name)
 			require.NoError(t, conn.Close())
+			require.EqualValues(t, len(backlog.deferred), backlog.deferredCount.Load(), name)
 			for index := range backlog.deferred {
 				// The test's own speed must not decide what is overdue.
 				if backlog.deferred[index].deferredAt = time.Now().Add(time.Hour); test.isOverdue {

@@ -38,6 +38,8 @@ type Load struct {
 	InputDelay time.Duration
 	// IsCPUBusy is true if the process uses most of its threads.
 	IsCPUBusy bool
+	// WaitingCount is the number of connections that wait for a handshake. After a start, they are most of the load.
+	WaitingCount int
 }
 
 // saturationDetector turns the samples of [Load] into the state of the node.
@@ -64,7 +66,7 @@ func (d *saturationDetector) recordLoad(load Load, now time.Time, socketCount in
 	sorted := d.delays
 	slices.Sort(sorted[:])
 	d.isBacklogged = sorted[delaySampleCount/2] >= backloggedDelay
-	if d.median = sorted[delaySampleCount/2]; socketCount < minSaturatedSocketCount {
+	if d.median = sorted[delaySampleCount/2]; socketCount+load.WaitingCount < minSaturatedSocketCount {
 		d.median = 0
 	}
 	decay := math.Exp2(-float64(now.Sub(d.sampledAt)) / float64(delayHalfLife))

@@ -153,3 +153,10 @@ func TestNodeWithoutSocketsMayBeStarvedUntilItsTicksArePrompt(t *testing.T) {
 	require.True(t, f.MayBeStarved())
 	require.False(t, f.IsLoaded())
 }
+
+func TestWaitingConnectionsCountAsTheSocketsOfAStartingNode(t *testing.T) {
+	f := newFixture(t, Config{})
+	require.False(t, f.runLoad(time.Second, Load{InputDelay: overloadedDelay, WaitingCount: minSaturatedSocketCount - 1}))
+	require.True(t, f.runLoad(TickInterval, Load{InputDelay: overloadedDelay, WaitingCount: minSaturatedSocketCount}))
+	require.Equal(t, overloadedDelay, f.GetNodeDelay())
+}
