@@ -35,6 +35,10 @@ type photoCall struct {
 }
 
 func startPhotoCall(t *testing.T) *photoCall {
+	return startPhotoCallWithOffer(t, func(*wire.FileInfo) {})
+}
+
+func startPhotoCallWithOffer(t *testing.T, editOffer func(*wire.FileInfo)) *photoCall {
 	bucket, err := directorybucket.Open(t.TempDir())
 	require.NoError(t, err)
 	c := &photoCall{cluster: newClusterWithBucket(t, 1, registry.Topology_TOPOLOGY_SFU, bucket), directory: t.TempDir()}
@@ -53,8 +57,10 @@ func startPhotoCall(t *testing.T) *photoCall {
 	}
 	c.waitForKind(true, c.field, c.expert)
 	c.RunFor(5 * time.Second)
+	offer := catalogtest.DescribeFile(string(photo))
+	editOffer(offer)
 	c.field.handleEvent(func(now time.Duration) {
-		require.NoError(t, c.field.device.SendFile(now, &wire.OutgoingFile{Id: photoID, Source: "photo", File: catalogtest.DescribeFile(string(photo))}))
+		require.NoError(t, c.field.device.SendFile(now, &wire.OutgoingFile{Id: photoID, Source: "photo", File: offer}))
 	})
 	require.True(t, c.RunUntil(time.Minute, func() bool { return c.expert.device.GetStatistics(c.expert.Now()).ReceivedBytes > photoSize/4 }))
 	require.Empty(t, c.received, "the application hears of a file that is not stored")
@@ -126,5 +132,53 @@ func TestCancelledUploadLeavesNothingAtTheExpert(t *testing.T) {
 func TestExpertGetsThePhotoWhosePrefetchEndedWithItsSFU(t *testing.T) {
 	c := startPhotoCall(t)
 	c.findSFU(c.getCall().Sfu).kill()
+	c.requirePhoto()
+}
+
+func TestRemovedExpertKeepsNothingOfAPrefetch(t *testing.T) {
+	c := startPhotoCall(t)
+	c.changeCall(&registry.CallChange{RemoveParticipant: "expert"})
+	c.waitForCompletion(&c.disk.progress)
+	c.RunFor(5 * time.Second)
+	require.Less(t, int(c.expert.device.GetStatistics(c.expert.Now()).ReceivedBytes), photoSize/2)
+	require.Zero(t, c.countPartialFiles())
+	require.Empty(t, c.received)
+}
+
+func TestExpertKeepsNothingOfARemovedTechniciansPrefetch(t *testing.T) {
+	c := startPhotoCall(t)
+	c.changeCall(&registry.CallChange{RemoveParticipant: "field"})
+	c.RunFor(3 * time.Minute)
+	require.Zero(t, c.countPartialFiles())
+	require.Empty(t, c.received)
+}
+
+func TestExpertKeepsNothingOfAPhotoThatFailsItsVerification(t *testing.T) {
+	c := startPhotoCallWithOffer(t, func(offer *wire.FileInfo) { offer.Digest[0]++ })
+	c.RunFor(time.Minute)
+	require.Equal(t, wire.TransferState_TRANSFER_FAILED, c.disk.progress[len(c.disk.progress)-1].State)
+	require.Zero(t, c.countPartialFiles())
+	require.Empty(t, c.received)
+}
+
+func TestOfflineExpertDeletesACancelledPrefetchOnReturn(t *testing.T) {
+	c := startPhotoCall(t)
+	c.expert.isOffline = true
+	c.applyTransferAction(wire.Setting_CANCEL_TRANSFER, true)
+	c.RunFor(5 * time.Minute)
+	c.expert.isOffline = false
+	c.RunFor(time.Minute)
+	require.Zero(t, c.countPartialFiles())
+	require.Empty(t, c.received)
+}
+
+func TestExpertGetsThePhotoWhosePrefetchWasWithdrawnInAnOutage(t *testing.T) {
+	c := startPhotoCall(t)
+	c.expert.isOffline = true
+	c.applyTransferAction(wire.Setting_PAUSE_TRANSFER, true)
+	c.RunFor(3 * time.Minute)
+	c.applyTransferAction(wire.Setting_PAUSE_TRANSFER, false)
+	c.waitForCompletion(&c.disk.progress)
+	c.expert.isOffline = false
 	c.requirePhoto()
 }

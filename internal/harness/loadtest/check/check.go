@@ -26,7 +26,7 @@ var Invariants = []Invariant{
 		(*checker).checkSavedRanges, (*checker).checkUploadsAreKept, (*checker).checkRecordingIsComplete,
 	}},
 	{2, "a transfer ends byte-identical or explicitly failed, with one writer", []func(*checker){
-		(*checker).checkTransfers, (*checker).checkSegmentOwners,
+		(*checker).checkTransfers, (*checker).checkSegmentOwners, (*checker).checkDeliveryCount,
 	}},
 	{3, "one attempt, one side effect, one outcome; older epochs are rejected", []func(*checker){
 		(*checker).checkGrants, (*checker).checkOutcomes, (*checker).checkPathOpens, (*checker).checkFencing,

@@ -34,7 +34,8 @@ func (c *checker) checkTransfers() {
 }
 
 // checkSegmentOwners requires all file data to belong to a known transfer. It also
-// fails if the segment layout changes and the recorder does not. An SFU's prefetch may never get a record, but is then not published.
+// fails if the segment layout changes and the recorder does not.
+// An SFU's prefetch may never get a record. It is then not published, and checkDeliveryCount applies.
 func (c *checker) checkSegmentOwners() {
 	known := map[wire.TransferID]bool{}
 	for _, offer := range c.Offers {
@@ -51,8 +52,7 @@ func (c *checker) checkSegmentOwners() {
 		}
 	}
 	for _, traffic := range c.Traffic {
-		isFromSFU := c.Legs != nil && traffic.Sent == c.IsSFU(c.Roles[traffic.Instance])
-		if traffic.Kind == history.Segments && !known[traffic.Transfer] && !isFromSFU {
+		if traffic.Kind == history.Segments && !known[traffic.Transfer] && !c.isFromSFU(traffic) {
 			c.reportf(traffic.At, "%s has segments of the unknown transfer %d",
 				c.FormatInstance(traffic.Instance), traffic.Transfer)
 			return

@@ -30,6 +30,45 @@ func (c *checker) checkUploadsAreKept() {
 	}
 }
 
+func (c *checker) isFromSFU(traffic history.Traffic) bool {
+	return c.Legs != nil && traffic.Sent == c.IsSFU(c.Roles[traffic.Instance])
+}
+
+// checkDeliveryCount requires an upload of another leg for each transfer from an SFU, with or without a record.
+// Each of the device's stores gets a file under another ID.
+func (c *checker) checkDeliveryCount() {
+	if c.Legs == nil {
+		return
+	}
+	deviceRole := wire.Role_EXPERT
+	if c.IsSFU(deviceRole) {
+		deviceRole = wire.Role_FIELD
+	}
+	maxCount, deliveries := 0, map[wire.TransferID]bool{}
+	for number, leg := range c.Legs {
+		if number != c.Participant {
+			maxCount += len(leg.Offers) * max(c.countStores(deviceRole), 1)
+		}
+	}
+	for _, update := range c.Updates {
+		for _, transfer := range update.Transfers {
+			if transfer.GetSender() == deviceRole.Other() {
+				deliveries[wire.TransferID(transfer.GetId())] = true
+			}
+		}
+	}
+	for _, traffic := range c.Traffic {
+		if traffic.Kind != history.Segments || !c.isFromSFU(traffic) {
+			continue
+		}
+		if deliveries[traffic.Transfer] = true; len(deliveries) > maxCount {
+			c.reportf(traffic.At, "with transfer %d the SFU sends %d files, but the other legs' uploads explain only %d",
+				traffic.Transfer, len(deliveries), maxCount)
+			return
+		}
+	}
+}
+
 // isBuffered reports whether operation changes only an SFU's memory. Its sync is the write that the fence must refuse.
 func (c *checker) isBuffered(operation history.StoreOperation) bool {
 	return operation.Kind == history.ChunkWritten && c.IsSFU(c.Roles[operation.Instance])

@@ -62,3 +62,18 @@ func TestViewerPublishesNoFileThatTheRegistryLacks(t *testing.T) {
 		require.Equal(t, kind == history.FilePublished, strings.Contains(violations, "publishes the unknown transfer"), violations)
 	}
 }
+
+func TestSFUSendsNoMoreFilesThanTheOtherLegsHaveUploaded(t *testing.T) {
+	for _, deliveryCount := range []int{1, 2} {
+		b, viewer := historytest.NewBuilder(), historytest.NewBuilder()
+		b.AddOffer(5, 4)
+		for index := range deliveryCount {
+			viewer.AddTraffic(6, 7, expert, history.Flow{Kind: history.Segments, Epoch: 1, Transfer: wire.TransferID(100 + index)})
+		}
+		b.ViewerLegs = []*history.Session{viewer.Session}
+		legs, err := analysis.AnalyzeLegs(b.Run, b.Session)
+		require.NoError(t, err)
+		violations := fmt.Sprint(check.FindViolations(legs[1]))
+		require.Equal(t, deliveryCount > 1, strings.Contains(violations, "the SFU sends 2 files"), violations)
+	}
+}
