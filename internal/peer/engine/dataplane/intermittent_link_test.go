@@ -108,18 +108,20 @@ func TestVideoKeepsMovingWhileOnlyItsReportsQueueOnAFadingLink(t *testing.T) {
 
 // Frames of one packet show no gap inside a burst.
 func TestLinkThatHasHeldPacketsFadesForACallWithSmallFrames(t *testing.T) {
-	s := newSimulation(t, 1)
-	s.minBitrate, s.maxBitrate = 80*kbps, 100*kbps
-	used := s.newUplink(properties{Rate: 4 * mbps, QueueBytes: 200_000, Delay: 30 * ms})
-	session := s.newSession(used)
-	session.startCamera()
-	s.RunFor(10 * time.Second)
-	require.False(t, session.field.getDelivery().IsFading)
-	used.down.ChangeProperties(func(p *properties) { p.Rate = 0 })
-	s.RunFor(time.Second)
-	used.down.ChangeProperties(func(p *properties) { p.Rate = 4 * mbps })
-	s.RunFor(time.Second)
-	require.True(t, session.field.getDelivery().IsFading)
+	for _, workingTime := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		s := newSimulation(t, 1)
+		s.minBitrate, s.maxBitrate = 80*kbps, 100*kbps
+		used := s.newUplink(properties{Rate: 4 * mbps, QueueBytes: 200_000, Delay: 30 * ms})
+		session := s.newSession(used)
+		session.startCamera()
+		s.RunFor(workingTime)
+		require.False(t, session.field.getDelivery().IsFading)
+		used.down.ChangeProperties(func(p *properties) { p.Rate = 0 })
+		s.RunFor(time.Second)
+		used.down.ChangeProperties(func(p *properties) { p.Rate = 4 * mbps })
+		s.RunFor(time.Second)
+		require.True(t, session.field.getDelivery().IsFading, "after %v", workingTime)
+	}
 }
 
 // Only a report would show that the expert has rejected the frames of the old epoch.

@@ -93,8 +93,9 @@ func (r *Route) observeFade(now time.Duration) {
 	estimator := r.Estimator
 	// A link that is slow, or has just become so for good, seems irregular too.
 	isWorking := estimator.GetCapacity() >= 2*throttledRate && estimator.GetQueueDelay() < jitterTime
-	// The few packets of a call that shares its link rarely show the gaps in a burst, but a held one shows a pause.
-	if (estimator.IsIntermittent() || r.hasHeldPacket(now)) && isWorking && r.uplink.trial.deliveredTime >= throttlingTimeout {
+	isIrregular := estimator.IsIntermittent() && r.uplink.trial.deliveredTime >= throttlingTimeout
+	// A call that shares its link, or starts in a fade, sends too few bursts to see that. An idle route's capacity is only assumed.
+	if isWorking && (isIrregular || r.hasHeldPacket(now) && !r.isIdle) {
 		r.uplink.hasFaded = true
 	}
 	if estimator.IsIntermittent() && estimator.GetStandingQueue() >= overdueTimeout &&
