@@ -18,7 +18,9 @@ func (t *Table) HandleSequence(now time.Duration, arrivals *Arrivals, header pac
 	}
 	isContiguous := len(arrivals.report.Ranges) > 0 && header.Sequence == arrivals.report.GetEnd()
 	// The first probe after a short outage of a route in use may have no lost predecessor.
-	if isContiguous && (header.Mode != packet.Probe || route.IsSilent() || route.isIdle) {
+	// On a fading link, the probes during a pause of the uplink are further apart than resetTimeout.
+	isPause := route.IsSilent() || route.lateness >= outageTimeout && t.IsFading(now)
+	if isContiguous && (header.Mode != packet.Probe || isPause || route.isIdle) {
 		route.heardAt = now
 	}
 }
