@@ -205,3 +205,15 @@ Two runs failed. `TestParticipantsJoinAndLeaveAGroupCallWithoutDisturbingTheOthe
 `TestRestoreKeepsStateAndReusesNoEpoch` exceeded the dial timeout of 4 s on loopback at niceness 19 on saturated cores. Starvation is the inferred cause: it passed 8 of 8 at normal priority.
 
 Thirty runs miss a failure rate of 2% more often than not, so this excludes only frequent failures. No acceptance test was repeated under the race detector.
+
+## The recording's browser tests on starved cores
+
+| Test | Runs at once on three cores | Result |
+|---|---|---|
+| `recording.test.ts` in Firefox | 1 and 3, beside three busy processes | 4 of 4 passed |
+| | 6 | 7 of 12. Each failure was "the live picture is marked", in a call whose log has late or stalled video or a stalled decoder throughout |
+| `call-recording.test.ts`, the colleague's download | 1 and 3, beside three busy processes | 4 of 4 |
+| | 6 | 7 of 12. Five of the first six timed out before the call was `healthy`, with a stalled camera and decoder |
+| Its cellular case | Up to 6 | 36 of 36 |
+
+No wrong result of the product was found: with half a core for two browsers and a cluster, the status and the mark were true. Neither test was changed.

@@ -73,6 +73,24 @@ In four outages of 60 s in Chromium, the camera delivered 900 pictures each, and
 The live video returns with a keyframe from just before the link's return, and then skips pictures, which cannot be inserted between live frames.
 The SFU now begins its next durable interval only at a keyframe that it requests 3 s after the gap, and the assembly omits a live run that uploads cover.
 The price is 3 s more of upload for each gap, and one keyframe after an outage. In `regional-flap` with 86 calls, the excess freezes of seeds 1 to 3 were identical with and without this rule.
+With it, three outages in Chromium lost none of 900 pictures, nor any in the 3 s after them. Three more lost 10 to 15, all within one burst of steal time of up to 25%.
+
+## What remains
+
+Seeds 801 to 803, not recorded and recorded, after both changes:
+
+| Result | Not recorded | Recorded |
+|---|---|---|
+| Median video on UMTS, kbit/s | 611, 586, 709 | 607, 590, 705 |
+| On AT&T | 790, 809, 848 | 797, 805, 845 |
+| On the narrow satellite link | 89.2, 88.6, 89.8 | 87.9, 86.4, 88.2 |
+| After the flap | 1,413, 1,474, 1,498 | 1,390, 1,408, 1,476 |
+| Excess freeze on Verizon, p99, goal 1.5 s | 0.99, 2.65, 3.28 | **3.20**, 3.15, 2.65 |
+| Longest gap at policed sites, p99, goal 2 s | 1.15, 2.00, 1.27 | 0.99, **2.34**, 1.12 |
+| Median file rate after the flap, kbit/s | 966, 926, 1,143 | 965, 856, **800** |
+
+The bold results are the goals that recording turned into misses. The first two are the worst of about 20 calls, and vary as much between seeds.
+The flap's video and file rates are probably a real cost: an upload yields to its own device's video and files, but competes with the neighbours at its site as any file does. A scavenger rate for it was not built.
 
 ## Mistakes
 
