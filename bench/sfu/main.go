@@ -34,6 +34,7 @@ var (
 	sfuCPUCount  = flag.Int("sfu-cpus", 1, "number of CPUs for the SFU")
 	frameRate    = flag.Int("fps", 15, "frames per second")
 	audioRate    = flag.Int("audio-packets", 15, "the technician's audio packets per second")
+	isUnshaped   = flag.Bool("unshaped", false, "give every peer a lossless link of 1 Gbit/s and 1 ms")
 	settlingTime = flag.Duration("settling-time", 12*time.Second, "time for the rates to rise after the last join")
 	duration     = flag.Duration("duration", 10*time.Second, "duration of the measurement")
 )

@@ -36,10 +36,11 @@ const (
   version: 1, name: sfu, seed: 1, duration_s: 3600, region: 1, events: [], expect: [],
   cluster: {signaling: 3, relay: 3, admission_per_s: 400, relay_mbps: 1000},
   video: {fps: %d, min_kbps: 250, max_kbps: 1500, keyframe_ratio: 4},
-  groups: {call: {sessions: %d, field_links: [cellular], expert_link: office}},
+  groups: {call: {sessions: %d, field_links: [%s], expert_link: %s}},
   links: {
     cellular: {up_kbps: 3000, down_kbps: 3000, rtt_ms: 60, jitter_ms: 4, loss: 0.01, nat_timeout_s: 30},
-    office: {up_kbps: 50000, down_kbps: 50000, rtt_ms: 50, nat_timeout_s: 30}}}`
+    office: {up_kbps: 50000, down_kbps: 50000, rtt_ms: 50, nat_timeout_s: 30},
+    unshaped: {up_kbps: 1000000, down_kbps: 1000000, rtt_ms: 1, nat_timeout_s: 30}}}`
 )
 
 // peerSet runs the peers of all calls. It is also the native.Decoder of every viewer.
@@ -62,7 +63,11 @@ type frameSample struct {
 }
 
 func startPeers(ctx context.Context, cluster *localcluster.Cluster, directory string, shaperCount int) (*peerSet, error) {
-	plan, err := scenario.ParsePlan(fmt.Appendf(nil, linkScenario, *frameRate, *callCount*(viewersPerCall+1)))
+	fieldLink, expertLink := "cellular", "office"
+	if *isUnshaped {
+		fieldLink, expertLink = "unshaped", "unshaped"
+	}
+	plan, err := scenario.ParsePlan(fmt.Appendf(nil, linkScenario, *frameRate, *callCount*(viewersPerCall+1), fieldLink, expertLink))
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +116,7 @@ func (p *peerSet) startCall(ctx context.Context, callID string, shaper *netem.Sh
 func (p *peerSet) startPeer(ctx context.Context, shaper *netem.Shaper, side scenario.Side, token string) error {
 	index := len(p.sessions)
 	host, timeSource := shaper.NewHost(index, side), shaper.WrapClock(clock.NewSystem())
-	if side == scenario.Expert {
+	if side == scenario.Expert && !*isUnshaped {
 		host.ChangeLinks(func(state *scenario.LinkState) { state.RTT = 20*time.Millisecond + rand.N(60*time.Millisecond) })
 	}
 	session, err := native.Connect(ctx, native.Config{
