@@ -104,3 +104,9 @@ kernel even out the load, so that 40 machines would do. One machine ran the flap
 All three runs were invalid. Further workers only add lag, and the network tunnel takes 1.4 cores. Video falls before the lag limit is reached, so
 a run near that limit understates the product. The profile was still flat, with `sendto` the largest item at 15 to 20%, and nothing was changed.
 A relay with a quarter of its share used 0.13 core and its tunnel 0.29, which ruled out relays of 2 cores for `server-loss.yaml`.
+
+## The SFU's rounds in the generator
+
+The peers can advance once for each batch of the shaper, as the [SFU's legs](sfu-cost.md) do in a round. With 100 sessions, 5% of them on WebRTC, that changed nothing:
+0.45 and 0.49 core before, 0.46 and 0.47 after. The `udp` transport already delivers a burst as one event. With 30 WebRTC sessions, two alternating pairs gave 0.49 to 0.38 and
+0.38 to 0.31 core, so only those sessions use it. The cost of the large runs, which are mostly `udp`, is therefore about the same.
