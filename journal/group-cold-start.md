@@ -48,3 +48,8 @@ a new SFU gets new messages before the pages' repetitions, and those arrive by a
 Sorting at the SFU would not help a newcomer who is there before the repetitions. A page moves a message only past unread ones, so nothing appears above what the user has read.
 
 **A track's ID** is reserved at the SFU for its first publisher until they leave. A new SFU cannot know that, so a viewer's subscription also stays with its publisher. IDs that prove their owner would have needed a translation for deployed clients, pointers and recordings.
+
+## Four people against LiveKit
+
+[The benchmark](../docs/browser-benchmark.md#four-people) ran once, and nine of ten cases took at most half of LiveKit's time. After a blackout on a 600 ms link, the first picture takes 1.6 to 1.7 s, where two people need 1.0 to 1.1 s.
+The browser's ICE was connected again after 0.63 s, but the first picture that an expert showed was captured a round trip later, at 1.3 to 1.4 s. Why the pictures in between are lost or not sent was not found.
