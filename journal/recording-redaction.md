@@ -25,3 +25,10 @@ No picture of the interruption is in any object. The test of an operator's end d
 It now requires every picture up to the end, and none after it.
 At first every upload came out empty: the fixture's registry lived in 1970 and its SFU in 2000, which no earlier test had compared.
 So the filter, like the files, depends on the nodes' clocks, and now irreversibly.
+
+## A pause that outlasts its SFU
+
+An independent review found that the 15 s assume a prompt replacement. With the registry unavailable for a minute, 689 pictures from 46 s of a pause were stored,
+although the dead SFU had stored its start and the successor found it running. An SFU now flags each part of the pause whose end it has not seen, also at its own shutdown,
+and the part that it inherits. The redaction and the assembly join the two. If the experts resumed and paused again while no primary SFU ran, an offline device's pictures
+from between are lost. A longer fixed time would have cost pictures at every takeover.

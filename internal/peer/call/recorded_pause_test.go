@@ -125,3 +125,31 @@ func TestStorageHasNothingThatADistantDeviceCapturedBeforeItLearnedOfAStopOrAPau
 		require.Empty(t, selectTimes(slices.Concat(all.pictures, all.speech), stoppedAt, c.Now()))
 	})
 }
+
+func TestLongTimeWithoutAnSFUCountsAsPausedOnlyIfTheExpertsPausedOnBothSides(t *testing.T) {
+	for _, isPausedThroughout := range []bool{true, false} {
+		runRecordedCall(t, recordingOptions{access: cellular}, func(t *testing.T, c *recordedCall) {
+			_, start := c.runOutage(25 * time.Second)
+			c.expert.applyAction(wire.Setting_PAUSE_VIDEO, true)
+			c.runOutage(10 * time.Second)
+			c.expert.applyAction(wire.Setting_PAUSE_VIDEO, isPausedThroughout)
+			_, killedAt := c.runOutage(10 * time.Second)
+			c.findSFU(c.getCall().Sfu).kill()
+			c.isFrozen = true
+			_, pausedAgainAt := c.runOutage(time.Minute)
+			c.expert.applyAction(wire.Setting_PAUSE_VIDEO, true)
+			c.isFrozen = false
+			_, end := c.runOutage(30 * time.Second)
+			c.expert.applyAction(wire.Setting_PAUSE_VIDEO, false)
+			c.RunFor(time.Minute)
+			c.finishCall()
+
+			all, _ := c.readStoredMedia()
+			if !isPausedThroughout {
+				require.Empty(t, c.listLostPictures(all, killedAt, pausedAgainAt-16*time.Second))
+				start = pausedAgainAt
+			}
+			require.Empty(t, selectTimes(all.pictures, start, end))
+		})
+	}
+}

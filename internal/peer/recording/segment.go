@@ -52,7 +52,7 @@ const (
 	KindEvent
 )
 
-// Flags describe a record of KindFrame.
+// Flags describe a record of KindFrame, or the experts' pause.
 type Flags uint8
 
 // Bits of [Record.Flags].
@@ -60,6 +60,10 @@ const (
 	FlagKeyframe Flags = 1 << iota
 	// FlagFollowsGap marks a frame before which pictures are missing, although the frames that it refers to are not.
 	FlagFollowsGap
+	// FlagUnfinished marks a part of the experts' pause whose end the SFU has not seen.
+	FlagUnfinished
+	// FlagInherited marks the first part of the experts' pause if the SFU has found it running at its takeover.
+	FlagInherited
 )
 
 // Record is one element of a segment.

@@ -26,6 +26,7 @@ type eventLog struct {
 	participants map[string]recording.Participant
 	// pauses and mutes are keyed by participant. The pause of all experts has the key "".
 	pauses, mutes map[string]spanSet
+	pauseGaps     pauseGaps
 	labels        map[trackKey]string
 	chat          []catalog.ChatMessage
 	chatSize      int
@@ -88,6 +89,7 @@ func (l *eventLog) addSpan(segment *catalog.Segment, record sourcedRecord, added
 		added = span{max(added.start, bounds.start), min(added.end, bounds.end)}
 	} else {
 		l.latestAt = max(l.latestAt, added.end)
+		l.pauseGaps.addPart(record.Flags, added)
 	}
 	sets := l.pauses
 	if record.Kind == recording.KindMute {
@@ -95,6 +97,9 @@ func (l *eventLog) addSpan(segment *catalog.Segment, record sourcedRecord, added
 	}
 	sets[record.source.ParticipantID] = sets[record.source.ParticipantID].addSpan(added)
 }
+
+// joinPauses follows the last live segment or timeline.
+func (l *eventLog) joinPauses() { l.pauses[""] = l.pauseGaps.fillGaps(l.pauses[""]) }
 
 // getUploadBounds returns when the sender of segment was in the call, and can have captured it.
 func (l *eventLog) getUploadBounds(segment *catalog.Segment) span {

@@ -131,6 +131,9 @@ func buildIndex(ctx context.Context, store Store, segments []*catalog.Segment) (
 		if bytes.HasPrefix(content, []byte(recording.Magic)) {
 			x.addSegment(segment, content)
 		}
+		if !segment.IsUploaded() && (segmentIndex+1 == len(segments) || segments[segmentIndex+1].IsUploaded()) {
+			x.events.joinPauses()
+		}
 	}
 	return x, nil
 }

@@ -52,6 +52,7 @@ func (r *Redactor) RedactSegment(ctx context.Context, upload *catalog.Segment, c
 		r.isRead[timeline.GetKey()] = true
 	}
 	r.index.addTimeline(catalog.PendingTimeline, pendingTimeline)
+	r.index.events.joinPauses()
 	return r.index.selectAllowedRecords(upload, content), nil
 }
 

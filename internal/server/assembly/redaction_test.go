@@ -38,3 +38,23 @@ func parseMedia(t *testing.T, segment []byte) []recording.Record {
 	require.NoError(t, err)
 	return slices.DeleteFunc(records, func(record recording.Record) bool { return record.Kind == recording.KindSource })
 }
+
+func TestPauseSpansTheRestartOfAnSFUThatHasNotSeenItsEnd(t *testing.T) {
+	t.Parallel()
+	scene := encodeScene(t, wire.CodecVP8, "160x96", 10)
+	for isClosing, expectedCount := range map[bool]int{true: 50, false: 80} {
+		c := newRecordedCall(t, [2]int{0, frameCount})
+		c.receiveFrames(scene.frames[:10])
+		if isClosing {
+			c.recorder.MarkClosing()
+		}
+		c.receiveSpan(recorder.ExpertsPause, 20, 29)
+		c.storeSegments(29, true)
+		c.recorder, c.writerID = recorder.Recorder{}, "another"
+		c.recorder.InheritPause(getUnixTime(60))
+		c.receiveSpan(recorder.ExpertsPause, 65, 69)
+		c.uploadSegment(buildUpload(scene.frames[10:], nil))
+		manifest := c.assemble()
+		require.Len(t, hashPictures(t, nil, c.saveMedia(manifest, manifest.Tracks[0].Media[0])), expectedCount)
+	}
+}

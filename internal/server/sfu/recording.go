@@ -204,6 +204,9 @@ func (r *callRecording) advanceLocked() {
 	}
 	spans := r.listSpansLocked()
 	r.backdatePauseLocked(unixNow, spans)
+	if c.server.ctx.Err() != nil {
+		r.recorder.MarkClosing()
+	}
 	r.recorder.SetSpans(unixNow, spans)
 	for _, l := range c.listAllLegsLocked() {
 		r.servedAt = now

@@ -10,7 +10,7 @@ import (
 	"github.com/galewright/galewright/internal/server/sfu/recorder"
 )
 
-// unobservedPauseTime covers what a dead SFU had not stored of a pause, and the time until its replacement.
+// unobservedPauseTime covers a pause of which a dead SFU had stored nothing, until its replacement.
 const unobservedPauseTime = 15 * time.Second
 
 // redactSegment is the catalog.UploadConfig.RedactSegment of every leg.
@@ -39,7 +39,7 @@ func (r *callRecording) backdatePauseLocked(unixNow time.Duration, spans []recor
 	case unixNow-r.takeoverAt > handoverTimeout || slices.ContainsFunc(r.call.legs, isWatching):
 		r.takeoverAt = 0
 	case slices.Contains(spans, recorder.ExpertsPause):
-		r.recorder.BeginSpan(r.takeoverAt-unobservedPauseTime, recorder.ExpertsPause)
+		r.recorder.InheritPause(r.takeoverAt - unobservedPauseTime)
 		r.takeoverAt = 0
 	}
 }

@@ -48,6 +48,9 @@ type Recorder struct {
 	devices map[string]*device
 	// spans holds the start of each pause and mute that continues.
 	spans map[Span]time.Duration
+	// inheritedPauseStart is set by InheritPause, and isClosing by MarkClosing.
+	inheritedPauseStart time.Duration
+	isClosing           bool
 }
 
 // Span names a pause or mute. A pause without a ParticipantID is that of all experts.
@@ -107,6 +110,9 @@ func (r *Recorder) SetSpans(now time.Duration, current []Span) {
 			continue
 		}
 		source, record := recording.Source{ParticipantID: span.ParticipantID}, recording.BuildSpan(span.Kind, start, now)
+		if span == ExpertsPause {
+			record.Flags = r.getPauseFlags(continues || r.isClosing)
+		}
 		if !r.addRecord(now, source, record, maxTotalBacklog) {
 			continue
 		} else if span == ExpertsPause {
@@ -116,7 +122,7 @@ func (r *Recorder) SetSpans(now time.Duration, current []Span) {
 	}
 	for _, span := range current {
 		if _, isKnown := r.spans[span]; !isKnown {
-			r.BeginSpan(now, span)
+			r.beginSpan(now, span)
 		}
 		for id, d := range r.devices {
 			if span == ExpertsPause || span == (Span{recording.KindPause, id}) {

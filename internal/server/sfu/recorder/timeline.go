@@ -14,8 +14,27 @@ func appendSourcedRecord(timeline []byte, source recording.Source, record record
 	return recording.AppendRecord(recording.AppendRecord(timeline, source.BuildRecord()), record)
 }
 
-// BeginSpan takes the Unix time start of a span that the next SetSpans has for the first time.
-func (r *Recorder) BeginSpan(start time.Duration, span Span) {
+// InheritPause takes the Unix time start of an ExpertsPause that has begun before this SFU got the call. The next SetSpans has it.
+func (r *Recorder) InheritPause(start time.Duration) {
+	r.inheritedPauseStart = start
+	r.beginSpan(start, ExpertsPause)
+}
+
+// MarkClosing precedes the SetSpans in which the spans end only because the SFU stops.
+func (r *Recorder) MarkClosing() { r.isClosing = true }
+
+// getPauseFlags describes the current part of ExpertsPause.
+func (r *Recorder) getPauseFlags(isUnfinished bool) (flags recording.Flags) {
+	if r.spans[ExpertsPause] == r.inheritedPauseStart {
+		flags = recording.FlagInherited
+	}
+	if isUnfinished {
+		flags |= recording.FlagUnfinished
+	}
+	return flags
+}
+
+func (r *Recorder) beginSpan(start time.Duration, span Span) {
 	if r.spans == nil {
 		r.spans = map[Span]time.Duration{}
 	}
@@ -26,7 +45,9 @@ func (r *Recorder) BeginSpan(start time.Duration, span Span) {
 func (r *Recorder) BuildPendingTimeline(now time.Duration, call *recording.CallEvent) []byte {
 	timeline := appendSourcedRecord(nil, recording.Source{}, buildEventRecord(now, recording.Event{Call: call}))
 	if start, isPaused := r.spans[ExpertsPause]; isPaused {
-		timeline = recording.AppendRecord(timeline, recording.BuildSpan(recording.KindPause, start, now))
+		record := recording.BuildSpan(recording.KindPause, start, now)
+		record.Flags = r.getPauseFlags(false)
+		timeline = recording.AppendRecord(timeline, record)
 	}
 	for _, segment := range append(slices.Clip(r.closed), r.open) {
 		timeline = append(timeline, segment.Timeline...)
