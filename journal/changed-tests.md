@@ -368,3 +368,23 @@ A further model, which wrote none of these four changes, judged them.
 
 That reviewer changed one test, which no other model has checked and which had not failed: `storage.test.ts` now listens for the page's reload before it restores the network, because a later listener can miss it.
 The expected failure of `narrow-start.test.ts` is unlikely to pass by chance: the first of its four calls stalled in 13 of 13 runs.
+
+## Changes after release 978e3fca
+
+A model that wrote none of these changes judged them by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The checker's owners of segments | Exempts what an SFU sends, and forbids the publication of an unknown file | The old rule was wrong for a prefetch. **Weaker than needed:** an SFU could send any number of unknown transfers. Now each transfer from an SFU needs an upload of another leg, for each of the device's stores. That counts IDs and does not derive them. It holds for 1,500 seeds of `TestUploadSeeds` and `TestRecordedSeeds`, which run a share of them |
+| The checker's rules for a leave | In a recorded call, the technician's status and file segments may outlast it for any time | No earlier scenario records, so none is weaker. In the new ones, only the rule for frames binds that leg |
+| `narrow-start.test.ts` | An expected failure at any stall in 30 s became a wait of 120 s for `healthy` | **Weaker.** The old test was right: it still fails in about one call of three, which suits neither a test nor an expected failure. The new one allows the stall that the old one showed. Unit tests cover the deferral of the spare connections |
+| `routes.test.ts` | Waits for the roaming connection before the change of address | The same assertions on **a lighter workload**, which follows the product. No test changes the address while that connection is deferred |
+| `TestOperatorsEndDuringAnOutageKeepsTheOutage` | Requires every picture up to the end, and none after it | Stricter. The old test required pictures from after the end, which was a leak |
+| `TestIntervalIsReportedOnceDurableAndResumesAtAKeyframe` | Expects no keyframe request at frame 200 | As strict: the list is still exact, and follows the 3 s that the device now uploads after a gap |
+| Two tests of recorded pauses, `TestTrackKeepsItsIDAcrossItsPublishersAbsence` | No longer expected to fail | Stricter |
+| `TestFileOnAnotherLegLeavesTheVideoItsRate`, `TestVideoKeepsMovingWhileOnlyItsReportsQueueOnAFadingLink` | Shared helpers | The same bounds |
+| The scenario library's test | 24 metrics instead of 23 | Stricter |
+| The fixtures of `call`, `catalogtest`, `network`, `webrtc`, `gctuning` and the browser tests | A wall clock for calls with files, new parameters, moved helpers | As strict, with the same workloads |
+
+No new real-time test asserts a duration. `group-survey.test.ts` only waits for conditions, but runs three browsers and is the most likely to time out on a busy host.
+That reviewer wrote the count of deliveries, five tests of the prefetch and the fix in [the redaction](recording-redaction.md#a-pause-that-outlasts-its-sfu).
