@@ -382,7 +382,8 @@ A model that wrote none of these changes judged them by reading.
 | `TestOperatorsEndDuringAnOutageKeepsTheOutage` | Requires every picture up to the end, and none after it | Stricter. The old test required pictures from after the end, which was a leak |
 | `TestIntervalIsReportedOnceDurableAndResumesAtAKeyframe` | Expects no keyframe request at frame 200 | As strict: the list is still exact, and follows the 3 s that the device now uploads after a gap |
 | Two tests of recorded pauses, `TestTrackKeepsItsIDAcrossItsPublishersAbsence` | No longer expected to fail | Stricter |
-| `TestFileOnAnotherLegLeavesTheVideoItsRate`, `TestVideoKeepsMovingWhileOnlyItsReportsQueueOnAFadingLink` | Shared helpers | The same bounds |
+| `TestFileOnAnotherLegLeavesTheVideoItsRate`, `TestVideoKeepsMovingWhileOnlyItsReportsQueueOnAFadingLink` | Shared helpers. The first one's legs share their plan every 5 ms instead of 20 | The same bounds |
+| `video-encoder.test.ts` | The recording's encoder drops a frame only behind its new queue | As strict: the sequence is exact, and still has a dropped keyframe |
 | The scenario library's test | 24 metrics instead of 23 | Stricter |
 | The fixtures of `call`, `catalogtest`, `network`, `webrtc`, `gctuning` and the browser tests | A wall clock for calls with files, new parameters, moved helpers | As strict, with the same workloads |
 
