@@ -213,7 +213,7 @@ Thirty runs miss a failure rate of 2% more often than not, so this excludes only
 | `recording.test.ts` in Firefox | 1 and 3, beside three busy processes | 4 of 4 passed |
 | | 6 | 7 of 12. Each failure was "the live picture is marked", in a call whose log has late or stalled video or a stalled decoder throughout |
 | `call-recording.test.ts`, the colleague's download | 1 and 3, beside three busy processes | 4 of 4 |
-| | 6 | 7 of 12. Five of the first six timed out before the call was `healthy`, with a stalled camera and decoder |
+| | 6 | 7 of 18, and 0 of 6 without the recording encoder's queue. The logs that were read show a stalled camera and decoder until a wait timed out. Runs that did not start together passed |
 | Its cellular case | Up to 6 | 36 of 36 |
 
-No wrong result of the product was found: with half a core for two browsers and a cluster, the status and the mark were true. Neither test was changed.
+No wrong result of the product was found: with half a core for two browsers and a cluster, the status and the mark were true. Whether the second encoder is what tips such a call over was not measured. Neither test was changed.
