@@ -389,15 +389,3 @@ A model that wrote none of these changes judged them by reading.
 
 No new real-time test asserts a duration. `group-survey.test.ts` only waits for conditions, but runs three browsers and is the most likely to time out on a busy host.
 That reviewer wrote the count of deliveries, five tests of the prefetch and the fix in [the redaction](recording-redaction.md#a-pause-that-outlasts-its-sfu).
-
-## Recording after 978e3fca
-
-The model that changed the product changed these too, and no other has checked them.
-
-| Test | Change |
-|---|---|
-| `TestOperatorsEndDuringAnOutageKeepsTheOutage` | It required pictures up to 0.5 s after the call's end, which are no longer stored. It requires every picture before the end, and none after it |
-| `TestIntervalIsReportedOnceDurableAndResumesAtAKeyframe` | No keyframe is requested in the first 3 s after a gap. The intervals are the same |
-| The recording's case in `video-encoder.test.ts` | It fills the new queue before the dropped keyframe, and also checks the copies and a resize |
-| The two tests of `recorded_pause_test.go` | They are no longer expected to fail |
-| The fixture of `call` | With a bucket, the registry and the devices have the SFU's wall clock instead of 1970 |
