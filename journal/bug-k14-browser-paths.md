@@ -23,7 +23,7 @@ degraded for 6 s after its TCP traffic had ended, and one collapsed again when a
 Both were `recovering` first, and neither was kept: the first gives up the standby, and the second slows every other call's start. In the first 3 s, signaling,
 ICE checks and DTLS alone offer 30 to 80 kbit/s. Afterwards speech and the smallest video fill the link, so every later handshake queues.
 
-**Test.** `web/test/browser/narrow-start.test.ts` is expected to fail. It runs in real time, so it passes only if four calls in a row do not stall.
+**Test.** Chromium was [fixed later](spare-connections.md). `web/test/browser/narrow-start-firefox.test.ts` is expected to fail. It runs in real time, so it passes only if four calls in a row do not stall.
 
 ## A tunnel that dies after the token's expiry strands the call
 

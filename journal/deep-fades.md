@@ -31,6 +31,20 @@ The steps between the last three rows are within the noise; the logs show that f
 The two limits apply only in browsers. [On virtual time](fading-links.md#the-sender), with an encoder that follows its plans, such a limit prolonged the
 stalls, because thumbnails are too few to end one. That probably holds for a browser's status too. There the age of the picture decided.
 
+## The final check
+
+It ran on main, with the other changes of that hour, and with the scoring of words beside it. Cells are this build / 978e3fca.
+
+| Case | Over 1 s old, s | In gaps over 1 s, s | Other figures |
+|---|---|---|---|
+| UMTS | 25.0, 26.6, 27.5 / above | 26.4, 24.1, 27.2 / above | The field user's words: 95, 96, 96% |
+| UMTS, relayed | 33.5 / 44.3 | 27.6 / 42.4 | |
+| UMTS, Firefox | 30.3 / 36.6 | 24.2 / 30.4 | |
+| AT&T | 6.5, 6.3, 6.6 / 6.6, 6.6, 6.6 | 6.9, 6.7, 6.5 / 5.4, 7.4, 7.8 | Video 732-747 / 780-800 kbit/s. The expert's words 90, 93, 94 / 96, 98, 97% |
+
+Half of the lost rate on AT&T is the limit after that trace's one pause of 4 s. No change touches the expert's speech, and two of those runs had a fifth more CPU load, but the
+difference in its words was not explained. Recovery at 60 ms took 0.62-0.85 s for a new address (0.80-0.89 before), and 0.17-0.24 s after a blackout (0.20-0.35), at an equal PSNR.
+
 ## What is left
 
 About 15 s belong to the trace's longest fade, in which the uplink delivers almost nothing for 11.5 s. It then needs 3.5 s for its queue: 65 kB of checks

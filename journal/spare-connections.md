@@ -19,7 +19,7 @@ Both users talk from the join on. The link carries 8 kB/s, and the log of the fi
 | Deferred if the relay has already answered over UDP | 0.3 to 3.4 in seven runs; 5.8, 7.4, 11.8 | 3.7 to 7.7 | 14 to 18; 54 to 123 |
 | **Also for the first 1.2 s without that answer** | 0.3 to 2.3 in twelve runs | 3.8 to 5.4 | 13 to 27 |
 
-In the three bad runs, the offer of the stream had overtaken the relay's answer, which waited in the uplink.
+Twelve more runs on main gave 0.3 to 3.3 s. In the three bad runs, the offer of the stream had overtaken the relay's answer, which waited in the uplink.
 
 **Why the dial.** The estimate alone comes too late, and cannot tell a narrow link from a shaper of UDP, which the stream must bypass. A WebSocket's
 handshakes have about 5 kB, so one that opens in 0.5 s proves 150 kbit/s over TCP. A satellite link or a busy processor also makes the dial slow. The
@@ -29,6 +29,8 @@ spare connections then wait until the estimate has grown above its start, or for
 **What is left.** The first second of video still offers 20 to 40 kB, and the speech of the join is 2 to 3 s late. Most runs had one gap of 1 to 2 s, and
 the status is then `recovering` until half the frame rate holds. The old test failed at any such status. It now passed about two calls of three, so it could
 stay neither an expected failure nor a test. Its replacement only waits for `healthy`, and unit tests cover the deferral.
+
+Firefox is not fixed: 17 s in one run, against 14 before. Its thumbnails took 3 kB/s, and its relay path did not open within 5 s, which ended the deferral.
 
 ## Fading links
 
