@@ -149,6 +149,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [A reconnection storm that fed itself](reconnection-storm.md)
 - [Reconnection that does not feed itself](no-storm.md)
 - [What a starved cluster does first](storm-priorities.md)
+- [What waits while a node has a backlog](storm-backlog.md)
 - [One socket for each session](one-socket.md)
 - [A budget that no one-second window exceeds](admission-budget.md)
 - [Admissions without shard 0](admission-without-shard-0.md)
