@@ -389,4 +389,4 @@ A model that wrote none of these changes judged them by reading.
 
 No new real-time test asserts a duration. `group-survey.test.ts` only waits for conditions, but runs three browsers and is the most likely to time out on a busy host.
 That reviewer wrote the count of deliveries, five tests of the prefetch and the fix in [the redaction](recording-redaction.md#a-pause-that-outlasts-its-sfu).
-The old `narrow-start.test.ts` now runs in Firefox, as `narrow-start-firefox.test.ts`. Its first call stalled there in 21 of 21 runs.
+The old `narrow-start.test.ts` now runs in Firefox, as `narrow-start-firefox.test.ts`. Its first call stalled there in 21 of 21 runs. The reviewer read it: it has the old assertions, and both stalls are known issues again.

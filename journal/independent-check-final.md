@@ -50,6 +50,8 @@ restores and upgrades. The frames are synthetic, and the check does not see whet
 | 7 | 79 | 47 | 81% | Holds |
 | 8 to 12 | 63 | 33 to 36 | 36% to 57% | Hold |
 | 13, 14 | 63 | 38, 36 | 46%, 39% | Hold, after the last feature |
+| 801, 802 | 63 | 37, 45 | 34%, 36% | Hold, with the prefetch, the redaction and the SFU's event loop |
+| 811 | 27 | 45 | 30% of 2 cores | Holds, with devices of release 978e3fca and newer servers |
 
 Seeds 5 and 12 used a directory. The check changed after three results. It read seed 6's moving files as violations, because it compared records from different instants.
 It called seeds 7 and 8 inconclusive for files that had just finished. The check of the recording's indicator, added after seed 4, at first included devices that were offline; see below.
@@ -76,3 +78,12 @@ then excluded such speech, which the rig does not check. A technician who misses
 - **Membership.** The random tests changed one member at a time. Up to five additions and five removals at once, through different nodes and during a demotion, lost no commit in 200 seeds. That test is now in the suite.
 - **The store's fence.** By reading, an SFU's rank precedes that of every later assignment, also across a restore, and a late fence, base record, publication or catalog entry changes nothing.
 - **Tickets.** Reading found no way to use one across instances, or to keep a revoked path. A ticket that is issued while a relay drains lacks that relay for up to 10 minutes, which the renewal interval permits.
+
+## After release 978e3fca
+
+Another model tester read the prefetch, the redaction, the mixed speech, the shared rate plan, the SFU's event loop and reused buffers, the order of admissions and the overlapping confirmations of leadership.
+That found one leak, [a pause that outlasts its SFU](recording-redaction.md#a-pause-that-outlasts-its-sfu). The runs would not have shown it: it needs an offline technician and over 15 s without a primary SFU.
+
+- **Prefetch.** On virtual time, an expert keeps nothing and hears nothing of a file that is cancelled during their outage or fails its verification, or after either participant's removal.
+- **Recordings of 978e3fca.** The 11 recordings that its assembly tests leave give the same intervals and video packets with today's assembly. In the other direction, one of 15 differs, in which an upload now replaces the live frames after a gap.
+- **Only read:** the event loop, the rate plan, the admissions, the confirmations, and devices of cea17701.
