@@ -45,6 +45,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Congestion collapse after a fall to 64 kbit/s](narrow-link-collapse.md)
 - [Fades, runs of loss and speech at 64 kbit/s](fades-and-loss-runs.md)
 - [Fading links](fading-links.md)
+- [The worst sessions on fading and crowded links](worst-sessions.md)
 - [Spare connections on bad links](spare-connections.md)
 - [Deep fades in a browser](deep-fades.md)
 - [One budget for each uplink](uplink-budget.md)

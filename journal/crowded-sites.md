@@ -190,4 +190,4 @@ The full scenario, which has other sites, gave 429 kbit/s and 2.4 s, so these di
 to 76% of fresh frames, so they apply only to short routes. The slowest calls still get about a third of the mean. Evidence that is independent of a call's rate is the next step.
 
 Two held-out cases are worse than with cea17701. In `policer/4`, jitter hides the link's rate from four calls, so they rarely count as crowded, and one stays below its configured minimum bitrate:
-0 to 31 s of stall in the builds of this entry, and none in the release. In the family `site`, the worst 5% of the save gaps are 10 s instead of 6.1 s.
+0 to 31 s of stall in the builds of this entry, and none in the release ([fixed later](worst-sessions.md#crowded-sites)). In the family `site`, the worst 5% of the save gaps are 10 s instead of 6.1 s.
