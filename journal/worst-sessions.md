@@ -84,3 +84,8 @@ With all changes, the longest stall of 250 held-out cases falls from 9.3 to 1.1 
 | Cuts in proportion to the rate; additive growth for every call; more exposure for long bursts | The median video rate behind the policer stays at 370 to 410 kbit/s |
 
 That median is near the fair share: most calls are in sites of about 15, where 533 kbit/s less speech, feedback and headers leave about 420.
+
+## A move to a slower link
+
+In `bench/bandwidth`, the busiest second after a move at 600 ms had 117 to 138% of the new rate in four runs (target 125%). Three runs of 978e3fca beside three of those had 112 to 128%,
+so the earlier single run of 123% hid a miss. The machine was busy, and the cause was not traced.
