@@ -182,6 +182,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Earlier measurements](earlier-measurements.md)
 - [c73f477e against release cea17701](release-comparison.md)
 - [Flaky tests](flaky-tests.md)
+- [The testers' reproductions, run again](regression-cases.md)
 - [One queue of pinned jobs for CI](ci-queue.md)
 - [The generator's CPU per session](generator-cost.md)
 - [A paused generator makes a run invalid](generator-pause.md)
