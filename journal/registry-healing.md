@@ -140,7 +140,8 @@ Of the next 18,500 seeds, 2014396 stopped a group in another way. A removed vote
 a log but not committed. The other four needed it as a witness. It refused to copy a log whose last configuration omits it. It now copies one for as long as the committed configuration lists it as a previous voter.
 
 Of the next 25,000, seed 3010122 left a removed node with its replica for good, and so unbalanced. It held an uncommitted entry of term 33, and took the configuration of term 30 that the leader of term 34 committed for one of
-a lost history. It now believes a leader whose term is above its whole log. No commit was lost in any of these 66,000 seeds. The code with all three fixes has passed 73,000 further ones without a failure, so the goal of 100,000 is still open.
+a lost history. It now believes a leader whose term is above its whole log. No commit was lost in any of these 66,000 seeds. The code with all three fixes has passed 108,500 further ones without a failure: 73,000, and then
+8,000,000 to 8,000,499 and 8,001,000 to 8,035,999 on 978e3fca. After rounds of reads were allowed to overlap, 9,000,000 to 9,011,999 passed too.
 
 ## Leaders
 
