@@ -40,6 +40,39 @@ The budget and the fence are unchanged.
 
 The last row is the fallbacks to TCP. They end because the calls leave the relay; the transport is unchanged.
 
+**Each change by itself.** On virtual time, 120 calls on six relays lose two of them and half of their links, and a third relay then pauses, or loses half of its packets and adds 300 ms. The figures are the
+time in gaps beyond 300 ms, summed over all calls and six seeds that were also used for tuning, and the worst call. The first two rows are of an earlier commit than the others.
+
+| Seconds | Pauses: sum; worst | Loss: sum; worst |
+|---|---|---|
+| None of the changes | 182; 8.1 | 238; 9.8 |
+| All | 77; 2.7 | 134; 5.5 |
+| All | 73; 3.4 | 139; 6.1 |
+| Without the rule for recoveries | 96; 4.7 | 213; 10.1 |
+| Without the verdict on pauses | 103; 3.6 | 139; 6.1 |
+| Without the second relay of an interrupted call | 73; 3.4 | 189; 10.5 |
+| Without the early retirement | 93; 3.1 | 146; 5.9 |
+| Without any one of the other three | 71-75; 3.0-3.4 | 139; 6.1 |
+
+The last three show no gain there. The simulation has no relocation, and places paths at random instead of by headroom, so they rest on the traces of real runs.
+
+**Without a starved relay.** `region-blackout.yaml --scale 0.05 --admission-per-s 800 --tls` alternated with 978e3fca, with seeds 804-806. The doubled budget only served to fit the runs into the time available, and it favours joins. The later build has other changes to signaling too. All runs were valid.
+
+| Seconds | Later build | 978e3fca |
+|---|---|---|
+| p99 excess freeze, terrestrial | 0.40, 0.38, 0.38 | 0.40, 0.39, 0.37 |
+| Longest | 0.42, 0.43, 1.54 | 1.57, 0.50, 0.44 |
+| p99 save gap | 13.8, 13.1, 12.7 | 14.1, 13.2, 15.0 |
+| p99 join | 1.9, 2.4, 1.7 | 2.7, 2.4, 1.7 |
+
+That cluster has three signaling nodes, and so no majority during the reboot. With the five of `starved-relay.yaml` the save gap is 7.4 s.
+On six cores, `regional-flap.yaml --scale 0.01` had a p99 of 0.17, 0.11 and 0.14 s, and `three-regions.yaml --scale 0.2` of 0.20, 0.38 and 0.21 s, with seeds 801-803. At that size the p99 is the worst call.
+
+## A third of the relays
+
+250 relayed calls lose 6 of 18 relays, with 13 admissions a second, of which the dead relays withhold 6. That leaves each call what it has in `server-loss.yaml`. On virtual time, with six seeds, the p99 of the whole gap
+fell from 1.52-1.66 s to 0.92-1.14 s. Real processes with that scenario's links had a p99 excess freeze of 0.89, 0.93 and 0.93 s, and at most 1.4 s. The earlier build was not run that way; [its figure](third-relay-path.md#results) is of 1,000 calls.
+
 ## Wrong guesses
 
 - **A direct call should keep its last standby on a degraded relay until it freezes.** A call whose link is down then misses the time in which it could have got a better one. Only working calls keep it.
