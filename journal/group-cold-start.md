@@ -23,6 +23,20 @@ The runs below use copies of the scenarios with a half or a quarter of their ses
 
 **The wait of a standby leg's join counts as a long join queue,** so new sessions then take their remote relay first. Otherwise each would spend a second admission, ahead of the standby legs.
 
+## Results
+
+| Run, at the scenario's own rate | Valid | p99 excess freeze: affected calls; other calls; affected pairs | p99 join of a new call |
+|---|---|---|---|
+| Blackout, 202 calls, seed 605, before the last rule for spare legs | Yes | 10.0 s; 0; 0.34 s | 10.3 s |
+| Blackout, 202 calls, seed 801 | No: a p99 lag of 58 ms | 34 s; 31 s; 0.28 s | 11.1 s |
+| The same, with initial joins spaced by 2.5 admissions for each participant. **Not adopted** | Yes | 0.27 s; 1.10 s; 0.33 s | 9.4 s |
+| Flap, 202 calls, seed 802 | No: pauses of up to 1.8 s | 0.69 s; 9.8 s; 0.92 s | |
+| Flap, 102 calls, seed 803 | Yes | 0.30 s; 0; 0.215 s | |
+
+The three affected calls with the longest freezes had joined in the last minute before time 0, and their frozen viewers had no standby leg to switch to. Such legs then wait over a minute, behind joins and second relay paths.
+Slower initial joins remove that backlog, but they change the workload until the figure passes, so the miss stands as a known issue. A new call's join is slow because up to eight legs share one admission a second.
+In the second run 57 of 59 calls started in a region of their technician's group.
+
 ## Failures and wrong guesses
 
 - The first rule made any primary leg spare while its own standby was healthy. In a blackout the technician rejoined during an outage, returned to the primary SFU 15 s later, and experts whose rejoins still waited froze for up to 4.6 s.

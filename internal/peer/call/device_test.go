@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewright/galewright/internal/harness/knownissue"
 	"github.com/galewright/galewright/internal/peer/engine"
 	"github.com/galewright/galewright/internal/peer/engine/track"
 	"github.com/galewright/galewright/internal/server/registry"
@@ -145,6 +146,22 @@ func TestStandbyIsNotMovedWhileThePrimaryLegsWaitForAdmission(t *testing.T) {
 		require.NotEqual(t, standby.SfuId, c.getCall().StandbySfu.SfuId)
 		c.waitForKind(true, field, expert)
 	})
+}
+
+func TestCallHasAStandbyBesideALongAdmissionQueue(t *testing.T) {
+	const failure = "the picture waits for admission"
+	knownissue.ExpectFailure(t, failure)
+	c := newCluster(t, 1, registry.Topology_TOPOLOGY_SFU)
+	// The standby legs ask to join only after the primary ones have.
+	c.sfus[1].kill()
+	_, expert := c.startPair(cellular)
+	c.lacksAdmissions = true
+	c.startSFU()
+	c.RunFor(settlingTime)
+	killedAt := c.Now()
+	c.findSFU(c.getCall().Sfu).kill()
+	c.RunFor(5 * time.Second)
+	require.LessOrEqual(t, expert.findLongestGap(killedAt), 700*time.Millisecond, failure)
 }
 
 func TestRejoinOfThePrimaryLegDoesNotDelayTheStandby(t *testing.T) {
