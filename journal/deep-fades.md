@@ -42,8 +42,22 @@ It ran on main, with the other changes of that hour, and with the scoring of wor
 | UMTS, Firefox | 30.3 / 36.6 | 24.2 / 30.4 | |
 | AT&T | 6.5, 6.3, 6.6 / 6.6, 6.6, 6.6 | 6.9, 6.7, 6.5 / 5.4, 7.4, 7.8 | Video 732-747 / 780-800 kbit/s. The expert's words 90, 93, 94 / 96, 98, 97% |
 
-Half of the lost rate on AT&T is the limit after that trace's one pause of 4 s. No change touches the expert's speech, and two of those runs had a fifth more CPU load, but the
-difference in its words was not explained. Recovery at 60 ms took 0.62-0.85 s for a new address (0.80-0.89 before), and 0.17-0.24 s after a blackout (0.20-0.35), at an equal PSNR.
+Half of the lost rate on AT&T is the limit after that trace's one pause of 4 s. Recovery at 60 ms took 0.62-0.85 s for a new address (0.80-0.89 before), and 0.17-0.24 s after a blackout (0.20-0.35), at an equal PSNR.
+
+## A suspected loss of the expert's words
+
+Those AT&T runs had not alternated, and two of this build's had a fifth more CPU load. Both builds then ran in pairs, at the same time and with the same script. No run was discarded.
+
+| Calls on four cores | Build | The expert's words, % | Mean | Video, kbit/s |
+|---|---|---|---|---|
+| Two | 978e3fca | 94.3, 95.3, 95.3 | 95.0 | 796, 761, 767 |
+| | This build | 95.3, 98.8, 96.2 | 96.8 | 756, 795, 792 |
+| Four | 978e3fca | 90.8, 96.4, 95.2, 92.2 | 93.7 | 628, 696, 724, 736 |
+| | This build | 94.2, 92.9, 94.2, 91.0 | 93.1 | 574, 696, 712, 704 |
+
+The difference did not recur, so no code changed. One word is about 1%, and seven pairs cannot exclude a loss of 2%. **With four calls, both builds miss the guard of 95%.**
+Of the 73 lost words, 54 were spoken while the downlink dropped no media and queued it for under 0.1 s. That points to the codec, the playout or the recognizer, which were not told apart.
+A wrong guess was speech parity, which only 978e3fca had sent for 30 s after the long pause in the first runs. It also lost words while it sent parity.
 
 ## What is left
 
