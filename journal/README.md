@@ -424,3 +424,4 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [One unreadable block stopped a partial file for good](bug-unreadable-block.md)
 - [A cancellation was lost between two runs of send](bug-unreported-cancellation.md)
 - [Traffic left a VPN, and a modem was unmetered](bug-vpn-routes.md)
+- [Firefox hid the call page's notices](bug-hidden-notices.md)
