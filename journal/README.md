@@ -180,7 +180,7 @@ Commit hashes after release cea17701 name development commits that were squashed
 - [Review of the tests that changed since a457f88](changed-tests.md)
 - [Comparison policies](comparison-policies.md)
 - [Earlier measurements](earlier-measurements.md)
-- [c73f477e against release cea17701](release-comparison.md)
+- [c73f477e and 17872b58 against release cea17701](release-comparison.md)
 - [Flaky tests](flaky-tests.md)
 - [The testers' reproductions, run again](regression-cases.md)
 - [One queue of pinned jobs for CI](ci-queue.md)

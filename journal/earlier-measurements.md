@@ -7,7 +7,7 @@ The pages name only the kind of build that a figure measured. These are the comm
 
 | Figures | Commit |
 |---|---|
-| This release [against cea17701](release-comparison.md), with everyday links and the narrow backup | c73f477e |
+| Release 978e3fca [against cea17701](release-comparison.md), with everyday links and the narrow backup | c73f477e |
 | Pre-release: rate control, files, and speech on virtual time | ca79e2c5, all but files with the [rules for shared policers](crowded-sites.md#unequal-shares-of-a-policer) |
 | The recorded link in Firefox | 55c749f6 |
 | The browser benchmark under equal load | baa10b06 |

@@ -1,7 +1,8 @@
-# c73f477e against release cea17701
+# c73f477e and 17872b58 against release cea17701
 
 The published comparison came from several development builds, with scenarios that ran at once and mostly one seed. This series repeats it for one build, with seeds 701-703, which were not used for tuning.
-The Go changes between c73f477e and the release concern the object store and the status text of a recording's upload, which these scenarios do not use. [Performance](../docs/performance.md#against-the-previous-release) has the ranges.
+The Go changes between c73f477e and release 978e3fca concern the object store and the status text of a recording's upload, which these scenarios do not use. [Performance](../docs/performance.md#against-the-previous-release) has the ranges.
+[The last section](#the-blackout-with-17872b58) repeats the blackout with a later build.
 
 ## Method
 
@@ -87,3 +88,31 @@ These are the goals that c73f477e misses with any seed. The earlier single seed 
 | Excess freeze in the second failure of `narrow-backup` | **1.82, 1.70, 1.50** | **4.65, 5.30, 6.93** | 1 |
 
 The median video rate behind the policer is lower with each seed: 367, 423 and 466 against 399, 519 and 477 kbit/s.
+
+## The blackout with 17872b58
+
+The method and the command are the same, on a new machine, with seeds 804, 805 and 806 and the scenario file of 17872b58. All six runs were valid, and none violated an invariant or left a session unrecovered.
+The hypervisor stole at most 0.3% of the time in a run of 17872b58. The flap and the signaling outage were not repeated, for lack of time.
+
+| Measure, in seconds | 17872b58 | cea17701 | Goal |
+|---|---|---|---|
+| Generator's p99 lag, ms | 5, 4.75, 5 | 4, 3.75, 4 | 50 |
+| p99 excess freeze: terrestrial | 0.38, 0.37, 0.38 | **55.1, 54.7, 55.7** | 1 |
+| Its relayed calls | 0.42, 0.26, 0.26 | 0.25, 0.25, 0.24 | 1 |
+| Ferries | 1.22, 0.42, 0.44 | **57.5, 57.4, 57.8** | 2.1 |
+| Longest excess freeze | 1.22, 0.50, 1.56 | **57.5, 57.4, 57.8** | 12 |
+| p99 save gap | **14.3, 13.3, 15.3** | **60.9, 59.4, 60.6** | 12 |
+| p99 join | 1.7, 2.8, 1.8 | **45.8, 46.4, 44.4** | 4 |
+| p1 of healthy time from 70 to 90 s, % | 100, 100, 100 | **0, 0, 0** | 90 |
+| p99.9 stall of the failed region after its servers return | 0, 0, 0 | **7.0, 6.7, 7.7** | 0 |
+| Stalled sessions of other regions, of 1,350 | 0, 0, 0 | 0, 0, 0 | |
+| Mean cores: signaling nodes | 1.10, 1.10, 1.06 | 0.90, 0.85, 0.92 | |
+| Relays | 0.83, 0.82, 0.81 | 0.69, 0.64, 0.71 | |
+| Workers | 20.3, 20.4, 20.0 | 15.2, 14.5, 15.9 | |
+| Peak memory of a signaling node, MB | 182, 180, 177 | 306, 275, 307 | |
+| Of a relay | 73, 72, 73 | 50, 49, 50 | |
+| Wall time of the command | 266, 260, 268 | 217, 217, 217 | |
+
+Joins now meet their goal with each seed, where c73f477e had 3.1-6.3 s. The save gap still misses its goal.
+Three figures are worse than those of c73f477e: the longest freeze (0.52-0.59 s), the ferries' p99 in one run (0.42-0.50 s), and the relayed calls' p99 in the same run (0.28-0.34 s).
+A signaling node's peak memory is also about 7% higher. The seeds and machines differ, and the slowest sessions were not traced, so the cause is unknown. Neither was the longer wall time traced.
